@@ -28,6 +28,11 @@ public final class Counter {
     }
   }
 
+  /** Those that are not zero, and whose first part is one of these or lies between them. */
+  public Stream<Table.Entry<Long>> within(Rows rows, Object first, Object last) {
+    return table.between(rows, table.key(first), table.key(last).end());
+  }
+
   /** Those that are not zero. */
   public Stream<Table.Entry<Long>> scan(Rows rows, Object... prefix) {
     return table.scan(rows, prefix);

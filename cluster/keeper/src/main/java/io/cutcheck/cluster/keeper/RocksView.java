@@ -14,6 +14,8 @@ import org.rocksdb.Snapshot;
 
 /** One of RocksDB's snapshots, for one thread. Every block that it reads has a checksum. */
 final class RocksView implements RowDatabase.View {
+  private static final int LONG_PAGE = 1024;
+
   private final RocksDB db;
   private final Runnable whenClosed;
   private final Snapshot snapshot;
@@ -54,6 +56,9 @@ final class RocksView implements RowDatabase.View {
         }
       }
       cursor.status();
+      if (rows.size() >= LONG_PAGE) {
+        Thread.yield(); // Nothing takes a core from a virtual thread, and this may be a long walk.
+      }
       return rows;
     } catch (RocksDBException e) {
       throw new DamagedRows(e.getMessage(), e);

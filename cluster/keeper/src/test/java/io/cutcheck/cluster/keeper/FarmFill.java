@@ -21,8 +21,10 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,15 +62,22 @@ final class FarmFill {
   }
 
   public static void main(String[] arguments) throws IOException {
-    var fill = new FarmFill(Path.of(arguments[0]));
-    for (int batch = 1; batch <= Integer.parseInt(arguments[1]); batch++) {
+    Path cluster = Path.of(arguments[0]);
+    try (var folder = FileChannel.open(cluster.resolve("n0/lock"), StandardOpenOption.WRITE);
+        var _ = folder.lock()) {
+      new FarmFill(cluster).fill(Integer.parseInt(arguments[1]));
+    }
+  }
+
+  private void fill(int batches) throws IOException {
+    for (int batch = 1; batch <= batches; batch++) {
       long start = System.nanoTime();
       for (int first = 0; first < RUNS_A_BATCH; first += RUNS_A_PACK) {
-        fill.pack("old-" + batch, first);
+        pack("old-" + batch, first);
       }
       System.out.printf("batch %d: %d ms%n", batch, Clock.SYSTEM.since(start).toMillis());
     }
-    fill.rows.close();
+    rows.close();
   }
 
   /** Seeds recur from night to night, so a night's names lie between those of all the others. */

@@ -36,7 +36,7 @@ public final class Recount {
       List.of(
           ("file file-count file-replica file-use run-pin run-age run-count run-tag job job-count"
                   + " query-bytes query-count query-long-bytes checkpoint-bytes batch-id batch-age"
-                  + " total failure")
+                  + " run-landmark tag-count total failure")
               .split(" "));
 
   private final Rows rows;

@@ -68,7 +68,7 @@ public final class MemberTable {
     BatchRow batch = BatchTable.require(tx, name);
     MemberRow old = MEMBERS.get(tx, batch.id(), member.run()).orElse(null);
     MEMBERS.put(tx, member, batch.id(), member.run());
-    TagIndex.update(tx, member.run(), batch.id(), indexed(old), indexed(member));
+    TagIndex.update(tx, member.run(), indexed(old), indexed(member));
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
   }
 
@@ -100,7 +100,7 @@ public final class MemberTable {
     MemberRow old = MEMBERS.get(tx, batch.id(), run).orElseThrow();
     ResultTable.removeAll(tx, batch.id(), run);
     MEMBERS.delete(tx, batch.id(), run);
-    TagIndex.update(tx, run, batch.id(), indexed(old), Tags.NONE);
+    TagIndex.update(tx, run, indexed(old), Tags.NONE);
     BatchTable.put(tx, counting(batch, old, -1));
   }
 

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.run.NameCounts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.TagIndex;
@@ -14,33 +15,41 @@ import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Prefixes;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Which stored runs a listing means. The narrowest index that it allows is walked.
+ * Which stored runs a listing means. The narrowest index that it allows is walked. So it is to
+ * count pinned runs, or those that meet several conditions; other counts are kept in rows.
  *
  * @param batch or null. Within a batch, the tags are those that it was sent
  * @param pinned or null for either
  */
 public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tags, Boolean pinned) {
   long count(Rows rows) {
-    if (batch != null && prefixes.equals(Prefixes.ANY) && tags.isEmpty() && pinned == null) {
+    boolean anyName = prefixes.equals(Prefixes.ANY);
+    if (batch == null && Boolean.FALSE.equals(pinned)) {
+      return new RunFilter(null, prefixes, tags, null).count(rows)
+          - new RunFilter(null, prefixes, tags, true).count(rows);
+    }
+    if (pinned != null || tags.size() + (anyName ? 0 : 1) + (batch == null ? 0 : 1) > 1) {
+      return names(rows, "").count();
+    }
+    if (batch != null) {
       return BatchTable.BATCHES
           .get(rows, batch)
           .map(row -> row.readable().counts().listed())
           .orElse(0);
     }
-    if (batch != null
-        || !prefixes.equals(Prefixes.ANY)
-        || !tags.isEmpty()
-        || Boolean.TRUE.equals(pinned)) {
-      return names(rows, "").count();
+    if (!tags.isEmpty()) {
+      return TagIndex.count(rows, tags.entrySet().iterator().next());
     }
-    return RunTable.count(rows) - (pinned == null ? 0 : RunTable.PINNED.scan(rows).count());
+    return anyName
+        ? RunTable.count(rows)
+        : prefixes.all().stream().mapToLong(prefix -> NameCounts.withPrefix(rows, prefix)).sum();
   }
 
   /** In order, from the first that sorts after the given text. */
@@ -64,12 +73,21 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
     if (batch != null) {
       return batchId(rows).stream().flatMap(id -> members(rows, id, prefix, after));
     }
-    if (!tags.isEmpty()) {
-      return tagged(rows, prefix, after);
-    }
-    Table<?> table = Boolean.TRUE.equals(pinned) ? RunTable.PINNED : RunTable.RUNS;
-    return rows.stream(from(table.key(), prefix, after), table.key(prefix + NameRule.BEYOND))
-        .map(row -> (String) row.key().parts().getLast());
+    List<Key> indexes = indexes(rows);
+    Key all = indexes.isEmpty() ? RunTable.RUNS.key() : indexes.getFirst();
+    return rows.stream(from(all, prefix, after), all.with(prefix + NameRule.BEYOND))
+        .map(row -> (String) row.key().parts().getLast())
+        .filter(run -> indexes.stream().skip(1).allMatch(it -> rows.get(it.with(run)) != null));
+  }
+
+  /** Those in which a run must be, the narrowest first. Pins are taken to be few. */
+  private List<Key> indexes(Rows rows) {
+    return Stream.concat(
+            Stream.of(RunTable.PINNED.key()).filter(_ -> Boolean.TRUE.equals(pinned)),
+            tags.entrySet().stream()
+                .sorted(Comparator.comparingLong(tag -> TagIndex.count(rows, tag)))
+                .map(TagIndex::rowsOf))
+        .toList();
   }
 
   private Stream<String> members(Rows rows, long id, String prefix, String after) {
@@ -88,16 +106,6 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
         .filter(member -> !member.expired())
         .filter(member -> member.tags().values().entrySet().containsAll(tags.entrySet()))
         .map(MemberRow::run);
-  }
-
-  private Stream<String> tagged(Rows rows, String prefix, String after) {
-    Map.Entry<String, String> first = new TreeMap<>(tags).firstEntry();
-    return TagIndex.runs(rows, first.getKey(), first.getValue(), after)
-        .filter(run -> run.startsWith(prefix))
-        .filter(
-            run ->
-                tags.entrySet().stream()
-                    .allMatch(tag -> TagIndex.has(rows, run, tag.getKey(), tag.getValue())));
   }
 
   private Key from(Key all, String prefix, String after) {

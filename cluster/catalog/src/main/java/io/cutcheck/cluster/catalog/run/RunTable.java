@@ -47,12 +47,13 @@ public final class RunTable {
   public static RunRow put(Transaction tx, RunRow old, RunRow run) {
     if (old == null) {
       COUNT.add(tx, 1);
+      NameCounts.add(tx, run.name());
     } else {
       tx.write(indexKey(old), null);
     }
     RUNS.put(tx, run, run.name());
     tx.write(indexKey(run), CatalogCodec.write(true));
-    TagIndex.update(tx, run.name(), 0, old == null ? Tags.NONE : old.tags(), run.tags());
+    TagIndex.update(tx, run.name(), old == null ? Tags.NONE : old.tags(), run.tags());
     FileTable.use(tx, use(run), old == null ? null : old.logs(), run.logs());
     return run;
   }
@@ -71,10 +72,11 @@ public final class RunTable {
     CheckTable.removeAll(tx, run);
     Checkpoints.removeAll(tx, run.id());
     FileTable.use(tx, use(run), run.logs(), null);
-    TagIndex.update(tx, run.name(), 0, run.tags(), Tags.NONE);
+    TagIndex.update(tx, run.name(), run.tags(), Tags.NONE);
     tx.write(indexKey(run), null);
     RUNS.delete(tx, run.name());
     COUNT.add(tx, -1);
+    NameCounts.remove(tx, run.name());
   }
 
   private static Key indexKey(RunRow run) {
