@@ -16,6 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,6 +123,31 @@ class ManyRunsTest {
     assertThat(status(1, "farm-150")).isEqualTo("held");
     assertThat(api.get("/v1/runs/farm-150/logs").is(200).response().body())
         .isEqualTo(tarOfRun(night.resolve("farm-150")));
+  }
+
+  @Test
+  void singleUploadsThatCrowdIntoABatchShareFiles() throws Exception {
+    var uploads = new ArrayList<Callable<Object>>();
+    Path night = folder.resolve("crowd");
+    for (int seed = 0; seed < 64; seed++) {
+      String name = "crowd-" + seed;
+      String expected = seed % 9 == 0 ? "held" : "never_held";
+      byte[] tar = tarOfRun(run(night, name, seed % 9 == 0));
+      uploads.add(
+          () -> {
+            api.put("/v1/runs/" + name + "?suite=s&batch=crowd", tar).is(201);
+            assertThat(status(1, name)).isEqualTo(expected);
+            return assertThat(cluster.api(2).get("/v1/runs/" + name + "/logs").response().body())
+                .isEqualTo(tar);
+          });
+    }
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Object> upload : threads.invokeAll(uploads)) {
+        upload.get();
+      }
+    }
+
+    assertThat(filesWith(night.toString())).isBetween(2L, 2L * 63);
   }
 
   @Test

@@ -38,7 +38,8 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
 
   /**
    * The check as soon as it has no job, or as it is when the time is up. Empty once it has gone.
-   * The wait outlasts a change of the catalog's leader.
+   * The wait outlasts a change of the catalog's leader. The client's call must have passed a
+   * barrier.
    */
   public Optional<CheckRow> awaitEnd(CheckId id, Duration limit)
       throws Unavailable, InterruptedException {
@@ -47,7 +48,7 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
     var changed = new Semaphore(0);
     int quietSlices = 0;
     try (Catalog.Watch _ = catalog.watch(CheckTable.key(id), changed::release)) {
-      Optional<CheckRow> check = catalog.read(query);
+      Optional<CheckRow> check = catalog.readRecent(query);
       while (check.filter(CheckRow::hasJob).isPresent() && !clock.hasElapsed(limit, start)) {
         Duration slice = Collections.min(List.of(limit.minus(clock.since(start)), KNOCK_EVERY));
         if (!clock.<Boolean>await(slice, changed::tryAcquire)) {

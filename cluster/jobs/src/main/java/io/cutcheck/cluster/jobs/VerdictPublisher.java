@@ -76,7 +76,7 @@ public final class VerdictPublisher {
 
   /** The bytes of those of these reports that can be read now. */
   public Map<FileSlice, byte[]> readTogether(List<FileSlice> reports) throws Unavailable {
-    return Pack.read(store, reports, 1, writer.tasks());
+    return Pack.read(catalog, store, reports, 1, writer.tasks());
   }
 
   /** The failed verdicts at any other places become running ones. */

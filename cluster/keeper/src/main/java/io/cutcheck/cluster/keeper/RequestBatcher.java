@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.keeper.RequestQueue.Pending;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,6 +19,9 @@ final class RequestBatcher<Q, A> {
   private static final long MOST_BYTES = 1 << 20;
   private static final Duration IDLE = Duration.ofHours(1);
 
+  /** After a call that several have shared, the next one's callers gather for so long. */
+  private static final Duration GATHERING = Duration.ofMillis(20);
+
   /** Returns an answer for each request. */
   interface Sender<Q, A> {
     List<A> send(List<Q> requests) throws IOException, InterruptedException;
@@ -31,12 +35,20 @@ final class RequestBatcher<Q, A> {
   private final RequestQueue<Q, A> queue;
   private final ToLongFunction<Q> bytes;
   private final Sender<Q, A> sender;
+  private final Clock clock;
+  private final boolean gathers;
 
   private RequestBatcher(
-      BackgroundTasks tasks, int senders, ToLongFunction<Q> bytes, Sender<Q, A> sender) {
+      BackgroundTasks tasks,
+      int senders,
+      ToLongFunction<Q> bytes,
+      Sender<Q, A> sender,
+      boolean gathers) {
     queue = new RequestQueue<>(tasks.clock());
     this.bytes = bytes;
     this.sender = sender;
+    this.gathers = gathers;
+    clock = tasks.clock();
     for (int i = 0; i < senders; i++) {
       tasks.repeat("passing on requests to the catalog", Duration.ZERO, this::sendAll);
     }
@@ -45,13 +57,14 @@ final class RequestBatcher<Q, A> {
   /** With two senders, the next batch is already there when the leader has finished a block. */
   static RequestQueue<LogCall.Proposal, LogCall.Result> ofCommands(
       BackgroundTasks tasks, Sender<LogCall.Proposal, LogCall.Result> sender) {
-    return new RequestBatcher<>(tasks, 2, proposal -> bytes(proposal.command().body()), sender)
+    return new RequestBatcher<>(
+            tasks, 2, proposal -> bytes(proposal.command().body()), sender, false)
         .queue;
   }
 
   static <A> Shared<A> shared(BackgroundTasks tasks, Duration limit, Shared<A> call) {
     Sender<Boolean, A> once = callers -> Collections.nCopies(callers.size(), call.call());
-    RequestQueue<Boolean, A> callers = new RequestBatcher<>(tasks, 1, _ -> 0, once).queue;
+    RequestQueue<Boolean, A> callers = new RequestBatcher<>(tasks, 1, _ -> 0, once, true).queue;
     return () -> callers.call(true, limit);
   }
 
@@ -72,6 +85,9 @@ final class RequestBatcher<Q, A> {
         size += bytes.applyAsLong(next.request());
       }
       send(batch);
+      if (gathers && batch.size() > 1) {
+        clock.sleep(GATHERING);
+      }
     }
   }
 

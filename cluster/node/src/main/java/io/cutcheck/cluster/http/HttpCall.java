@@ -258,6 +258,11 @@ public final class HttpCall implements PeerEndpoint.Request {
     return arrival.orElseThrow().by(caller.name(), Clock.SYSTEM.now());
   }
 
+  /** The latest position at which this writing call may have been sent. The body stays unread. */
+  long sentBy() {
+    return arrival.orElseThrow().sentBy();
+  }
+
   void requireClient() throws Unavailable {
     if (clientHasGone()) {
       throw new Unavailable("the client has gone");

@@ -40,11 +40,31 @@ record UploadCall(
 
   /** Fails unless the suite may be checked. */
   UploadTargets.Targets targets(List<String> runs) throws Unavailable {
-    String asked = suite == null ? null : suite.name();
-    UploadTargets.Targets targets =
-        lookup.catalog().read(new UploadTargets(runs, batch, asked, qualify));
-    if (asked != null) {
-      lookup.requireSuite(targets.suite(), asked);
+    return withSuite(lookup.catalog().read(query(runs)));
+  }
+
+  /**
+   * The same for one run. A free name needs no barrier once the node has heard of the call's
+   * position: it could be taken just after one too, so the command looks again.
+   */
+  UploadTargets.Targets targets(String run, long sentBy) throws Unavailable {
+    if (lookup.catalog().position() >= sentBy) {
+      UploadTargets.Targets recent = lookup.catalog().readRecent(query(List.of(run)));
+      if (recent.places().getFirst().run() == null
+          && (suite == null || recent.suite().version() != null)) {
+        return withSuite(recent);
+      }
+    }
+    return targets(List.of(run));
+  }
+
+  private UploadTargets query(List<String> runs) {
+    return new UploadTargets(runs, batch, suite == null ? null : suite.name(), qualify);
+  }
+
+  private UploadTargets.Targets withSuite(UploadTargets.Targets targets) throws Unavailable {
+    if (suite != null) {
+      lookup.requireSuite(targets.suite(), suite.name());
     }
     return targets;
   }

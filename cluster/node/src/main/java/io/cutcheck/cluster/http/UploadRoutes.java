@@ -85,7 +85,7 @@ public final class UploadRoutes {
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
     UploadCall upload = UploadCall.of(call, batch, lookup, intake);
-    UploadTargets.Targets targets = upload.targets(List.of(run));
+    UploadTargets.Targets targets = upload.targets(run, call.sentBy());
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }

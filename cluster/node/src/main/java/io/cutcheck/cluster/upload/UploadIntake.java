@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 public final class UploadIntake {
   private static final GroupCommit.Size GROUP =
       new GroupCommit.Size(Pack.MOST_PARTS, Pack.ENOUGH_BYTES, Duration.ofMillis(250));
+  private static final int BURST = 4;
 
   private final UploadRouter router;
   private final UploadAdmission admission;
@@ -40,7 +41,7 @@ public final class UploadIntake {
     forwarder = new PackForwarder(peers);
     // While small runs wait for a core, it costs the next ones nothing to wait for company.
     BooleanSupplier isBusy = () -> pipeline.dispatcher().waitingSmallCost() > 0;
-    groups = new GroupCommit<>(tasks, GROUP, isBusy, uploads -> route(uploads, false));
+    groups = new GroupCommit<>(tasks, GROUP, isBusy, uploads -> route(uploads, isBurst(uploads)));
   }
 
   public BackgroundTasks tasks() {
@@ -52,8 +53,16 @@ public final class UploadIntake {
   }
 
   /**
-   * Takes it, if it is small, with whatever else arrives just now. Its tar stays a file of its own.
+   * Whether enough are of one batch for a shared file. A pack is written again whenever a part
+   * goes, and only a batch's runs mostly go together.
    */
+  private static boolean isBurst(List<ArrivedUpload> uploads) {
+    List<String> batches = uploads.stream().map(it -> it.request().batch()).toList();
+    return batches.stream()
+        .anyMatch(it -> it != null && Collections.frequency(batches, it) >= BURST);
+  }
+
+  /** Takes it, if it is small, with whatever else arrives just now. */
   public PackReceipt packWithOthers(ArrivedUpload upload) throws IOException, InterruptedException {
     pipeline.recorder().store().requireReplicas();
     return upload.isSmall()

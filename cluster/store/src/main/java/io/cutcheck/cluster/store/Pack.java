@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -14,9 +16,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Small runs' logs, or their reports, laid end to end. They share a file, and so its syncs, copies
@@ -37,6 +41,10 @@ public final class Pack {
   private static final long SUCCESSOR = 0x7375636365737372L;
 
   private static final int READ_AT_ONCE = 16;
+  private static final int WHOLE_AT_ONCE = 3;
+
+  /** So many requests to a bucket or a peer cost more than the bytes of all the other parts. */
+  private static final int READ_WHOLE_FROM = 6;
 
   private final List<byte[]> parts = new ArrayList<>();
   private final List<Blob> blobs = new ArrayList<>();
@@ -110,14 +118,27 @@ public final class Pack {
    * can't.
    */
   public static Map<FileSlice, byte[]> read(
-      RunStore store, List<FileSlice> slices, int mostFailures, BackgroundTasks tasks)
+      Catalog catalog,
+      RunStore store,
+      List<FileSlice> slices,
+      int mostFailures,
+      BackgroundTasks tasks)
       throws Unavailable {
     var read = new ConcurrentHashMap<FileSlice, byte[]>();
+    List<List<FileSlice>> neighbours =
+        slices.stream()
+            .collect(Collectors.groupingBy(FileSlice::file, TreeMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .filter(parts -> parts.size() >= READ_WHOLE_FROM)
+            .toList();
+    SideBySide.forEach(
+        tasks, WHOLE_AT_ONCE, neighbours, parts -> read.putAll(cutOut(catalog, store, parts)));
     var failures = new AtomicInteger();
     SideBySide.forEach(
         tasks,
         READ_AT_ONCE,
-        slices,
+        slices.stream().filter(slice -> !read.containsKey(slice)).toList(),
         slice -> {
           try {
             if (failures.get() < mostFailures) {
@@ -128,5 +149,27 @@ public final class Pack {
           }
         });
     return new HashMap<>(read);
+  }
+
+  /** Parts of one pack, from one reading of it all. Those of a damaged pack are left out. */
+  private static Map<FileSlice, byte[]> cutOut(
+      Catalog catalog, RunStore store, List<FileSlice> parts) {
+    var sound = new HashMap<FileSlice, byte[]>();
+    try {
+      FileRow file = catalog.readRecent(new StoreView.Read(0, parts.getFirst().file())).file();
+      if (file != null && file.blob().bytes() <= MOST_BYTES) {
+        byte[] all = store.bytes(new FileSlice(file.name(), 0, file.blob()));
+        for (FileSlice slice : parts) {
+          int from = (int) slice.offset();
+          byte[] part = Arrays.copyOfRange(all, from, from + (int) slice.blob().bytes());
+          if (Sha256.of(part).equals(slice.blob())) {
+            sound.put(slice, part);
+          }
+        }
+      }
+      return sound;
+    } catch (IOException e) {
+      return Map.of();
+    }
   }
 }

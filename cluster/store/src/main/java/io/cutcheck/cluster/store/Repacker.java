@@ -115,7 +115,7 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
             .filter(slice -> !Slices.isWhole(slice))
             .toList();
     var parts = new HashMap<Blob, byte[]>();
-    Pack.read(store, used, used.size(), tasks)
+    Pack.read(catalog, store, used, used.size(), tasks)
         .forEach((slice, part) -> parts.put(slice.blob(), part));
     List<Blob> wanted = used.stream().map(FileSlice::blob).distinct().toList();
     if (parts.size() < wanted.size()) {

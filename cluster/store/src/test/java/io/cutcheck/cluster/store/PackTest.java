@@ -19,7 +19,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +65,34 @@ class PackTest {
           runs.get(1).assertReadable();
           runs.get(3).assertReadable();
           assertThat(stores.catalog().inspect(Recount::problems)).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void partsThatAreReadTogetherAreEachTheirOwnAndNeverDamaged(Medium medium) {
+    SimulatedStores.play(
+        3,
+        medium,
+        5,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 8, file -> file);
+          stores.sleep(2);
+          var expected = new LinkedHashMap<FileSlice, byte[]>();
+          for (RunClient run : runs) {
+            expected.put(run.row().orElseThrow().logs(), run.logs());
+          }
+          List<FileSlice> all = List.copyOf(expected.keySet());
+          SimulatedNode node = stores.anyNode();
+          Callable<Map<FileSlice, byte[]>> read =
+              () -> Pack.read(node.catalog(), stores.of(node), all, all.size(), node.tasks());
+          assertThat(node.call(read)).containsExactlyInAnyOrderEntriesOf(expected);
+
+          FileRow pack = runs.getFirst().logsFile();
+          damageSecondPart(stores, pack, pack.replicas());
+          expected.remove(all.get(1));
+          assertThat(node.call(read)).containsExactlyInAnyOrderEntriesOf(expected);
         });
   }
 
