@@ -10,6 +10,7 @@
   restart  kills a node, and times it until it is ready
   repair   the same with its store emptied, until no copy is missing
   wipe     the same with its whole folder emptied
+  idle     the nodes' CPU in half a minute without calls, and the most memory that one has had
   delete   deletes the last batch, or else --batch, while uploads go on
 
 Runs have a median of 1,000 events and 11 questions; each has bytes of its own. A reader asks for the batch's
@@ -228,6 +229,12 @@ class Steps:
 
     def wipe(self) -> dict[str, float]:
         return self.repair("n1")
+
+    def idle(self) -> dict[str, float]:
+        cpu = self.cluster.cpu_seconds()
+        time.sleep(30)
+        kib = max(int(Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]) for node in self.cluster.nodes.values())
+        return {"percent of each core": (self.cluster.cpu_seconds() - cpu) * 100 / 90, "MiB resident": kib / 1024}
 
     def delete(self) -> dict[str, float]:
         runs = self.cluster.call(0, "GET", f"/v1/runs?batch={self.batch}&limit=1")["count"]
