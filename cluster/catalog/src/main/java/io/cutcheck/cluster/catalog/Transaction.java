@@ -12,10 +12,6 @@ import java.util.function.Function;
 /** The rows as the block that is being made will leave them, and the changes that it has so far. */
 public final class Transaction implements Rows {
   private static final int MOST_REMEMBERED = 10_000;
-  private static final int MOST_REMEMBERED_PAGES = 500;
-  private static final int LONGEST_REMEMBERED_PAGE = 128;
-
-  private record Range(Key from, Key before, int limit) {}
 
   /** A row's value, decoded or encoded when that is first needed. With neither, there is no row. */
   private static final class Cell {
@@ -50,7 +46,6 @@ public final class Transaction implements Rows {
   /** What was read of the base. Null in an inner transaction, since the outer one remembers. */
   private final Map<Key, Cell> read;
 
-  private final Map<Range, List<Row>> pages = new HashMap<>();
   private long bytes;
 
   /**
@@ -58,7 +53,7 @@ public final class Transaction implements Rows {
    *     base
    */
   public Transaction(Rows base, long position) {
-    this(base, position, new HashMap<>());
+    this(new ScannedRows(base), position, new HashMap<>());
   }
 
   private Transaction(Rows base, long position, Map<Key, Cell> read) {
@@ -142,7 +137,7 @@ public final class Transaction implements Rows {
     // Pages grow, so that passing many deleted rows takes few of them.
     for (long size = limit; found.size() < limit && next.compareTo(before) < 0; size *= 2) {
       int most = (int) Math.min(size, Integer.MAX_VALUE);
-      List<Row> page = scanBase(new Range(next, before, most));
+      List<Row> page = base.scan(next, before, most);
       Key end = page.size() < most ? before : page.getLast().key().successor();
       merge(page, changes.subMap(next, end), found, limit);
       next = end;
@@ -150,15 +145,13 @@ public final class Transaction implements Rows {
     return found;
   }
 
-  /** Deleting a pack's runs asks again and again whether any of its uses is left. */
-  private List<Row> scanBase(Range range) {
-    if (read == null || range.limit > LONGEST_REMEMBERED_PAGE) {
-      return base.scan(range.from, range.before, range.limit);
+  /** Fetches a range in one go, whose rows or gaps are about to be asked for one by one. */
+  public void readAhead(Key from, Key before, int limit) {
+    if (base instanceof Transaction outer) {
+      outer.readAhead(from, before, limit);
+    } else {
+      base.scan(from, before, limit);
     }
-    if (pages.size() >= MOST_REMEMBERED_PAGES) {
-      pages.clear();
-    }
-    return pages.computeIfAbsent(range, _ -> base.scan(range.from, range.before, range.limit));
   }
 
   private static void merge(List<Row> old, Map<Key, Cell> changed, List<Row> into, int limit) {

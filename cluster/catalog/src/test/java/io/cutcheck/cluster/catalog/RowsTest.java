@@ -57,6 +57,25 @@ class RowsTest {
     }
   }
 
+  @Test
+  void rememberedScansChangeNoAnswer() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      var base = new MemoryRows();
+      IntStream.range(0, seed).forEach(_ -> base.apply(List.of(change(random, 1))));
+      var rows = new ScannedRows(base);
+      for (int step = 0; step < 100; step++) {
+        Key from = random.nextBoolean() ? key(random) : key(random).successor();
+        Key before = key(random);
+        int limit = random.nextInt(8);
+        assertThat(rows.get(from)).isEqualTo(base.get(from));
+        assertThat(rows.scan(from, before, limit))
+            .as("seed %d", seed)
+            .isEqualTo(base.scan(from, before, limit));
+      }
+    }
+  }
+
   /** Writes a row, and then thinks better of it. */
   public record Regret() implements Command<Void> {
     @Override

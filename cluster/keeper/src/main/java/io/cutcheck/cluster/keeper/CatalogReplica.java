@@ -143,6 +143,7 @@ final class CatalogReplica {
       }
       archive.replay(start, head, fetched::apply);
       fetched.install();
+      snapshot.ifPresent(_ -> LOG.info("the catalog's rows have been fetched"));
     }
   }
 

@@ -32,6 +32,8 @@ final class RocksDatabase implements RowDatabase {
   private final Path folder;
   private final Options options;
   private final RocksDB db;
+  private final TombstoneCompactor compactor;
+  private final Breather writing = new Breather();
   private final AtomicInteger users = new AtomicInteger(1);
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean discarded;
@@ -40,6 +42,7 @@ final class RocksDatabase implements RowDatabase {
     this.folder = folder;
     this.options = options;
     this.db = db;
+    compactor = new TombstoneCompactor(db);
   }
 
   static RocksDatabase open(Path folder, boolean create) throws Unavailable {
@@ -65,6 +68,7 @@ final class RocksDatabase implements RowDatabase {
         }
       }
       db.write(unlogged.setDisableWAL(true), batch);
+      writing.after(changes.size());
     } catch (RocksDBException e) {
       throw fullDiskOrElseDamage(folder, e);
     } finally {
@@ -87,7 +91,7 @@ final class RocksDatabase implements RowDatabase {
   @Override
   public View view() {
     use();
-    return new RocksView(db, this::release);
+    return new RocksView(db, compactor, this::release);
   }
 
   @Override
@@ -111,6 +115,7 @@ final class RocksDatabase implements RowDatabase {
 
   private void release() {
     if (users.decrementAndGet() == 0) {
+      compactor.stop();
       db.close();
       options.close();
       if (discarded) {

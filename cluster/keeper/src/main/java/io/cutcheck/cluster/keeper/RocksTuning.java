@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.keeper;
 
-import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -11,24 +10,25 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /** RocksDB's settings. It takes the cache and two write buffers, however many rows there are. */
 final class RocksTuning {
   private static final long CACHE_BYTES = 128 << 20;
   private static final long WRITE_BUFFER_BYTES = 32 << 20;
   private static final int BLOCK_BYTES = 16 << 10;
-  private static final int OPEN_FILES = 256;
+  private static final int OPEN_FILES = 512;
 
   /** All databases of the process share these, for as long as it runs. */
   private static final Cache CACHE = new LRUCache(CACHE_BYTES, 2, false, 0.5);
 
   private static final Filter FILTER = new BloomFilter(10);
-  private static final CompressionOptions FASTEST = new CompressionOptions().setLevel(1);
+  private static final CompressionOptions FASTEST =
+      new CompressionOptions().setLevel(1).setEnabled(true);
 
-  /** Jobs and expiry are queues, and a scan from a queue's start passes every deleted row. */
-  private static final TablePropertiesCollectorFactory AGAINST_TOMBSTONES =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(32_768, 30_000, 0);
+  /** Each table has files of its own, so that compacting one does not rewrite its neighbours. */
+  private static final SstPartitionerFactory BY_TABLE = new SstPartitionerFixedPrefixFactory(6);
 
   private RocksTuning() {}
 
@@ -44,13 +44,13 @@ final class RocksTuning {
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
             .setPinTopLevelIndexAndFilter(true);
-    Options options = new Options();
-    options.setTablePropertiesCollectorFactory(List.of(AGAINST_TOMBSTONES));
-    return options
+    return new Options()
+        .setSstPartitionerFactory(BY_TABLE)
         .setTableFormatConfig(tables)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Most of a row's entropy is in hexadecimal hashes, which LZ4 can't shorten.
-        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
-        .setCompressionOptions(FASTEST)
+        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setBottommostCompressionOptions(FASTEST)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setMaxWriteBufferNumber(2)
         .setMemtablePrefixBloomSizeRatio(0.05)

@@ -11,18 +11,23 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 
 /** One of RocksDB's snapshots, for one thread. Every block that it reads has a checksum. */
 final class RocksView implements RowDatabase.View {
-  private static final int LONG_PAGE = 1024;
+  /** A lookup takes about as long as scanning so many. */
+  private static final int ROWS_A_GET = 10;
 
   private final RocksDB db;
+  private final TombstoneCompactor compactor;
+  private final Breather breather = new Breather();
   private final Runnable whenClosed;
   private final Snapshot snapshot;
   private final ReadOptions reading;
   private boolean closed;
 
-  RocksView(RocksDB db, Runnable whenClosed) {
+  RocksView(RocksDB db, TombstoneCompactor compactor, Runnable whenClosed) {
+    this.compactor = compactor;
     this.db = db;
     this.whenClosed = whenClosed;
     snapshot = db.getSnapshot();
@@ -32,6 +37,7 @@ final class RocksView implements RowDatabase.View {
   @Override
   public byte[] get(Key key) {
     requireOpen();
+    breather.after(ROWS_A_GET);
     try {
       return db.get(reading, key.bytes());
     } catch (RocksDBException e) {
@@ -46,9 +52,33 @@ final class RocksView implements RowDatabase.View {
     if (limit <= 0 || from.compareTo(before) >= 0) {
       return rows;
     }
+    try {
+      if (!scan(from, before, limit, TombstoneCompactor.MANY, rows)) {
+        int found = rows.size();
+        Key gap = found == 0 ? from : rows.getLast().key().successor();
+        scan(gap, before, limit, 0, rows);
+        compactor.request(gap, rows.size() > found ? rows.get(found).key() : before);
+      }
+    } catch (RocksDBException e) {
+      throw new DamagedRows(e.getMessage(), e);
+    }
+    breather.after(rows.size());
+    return rows;
+  }
+
+  /**
+   * Adds to the rows, up to the limit.
+   *
+   * @param mostDeleted zero for any number
+   * @return false if it has ended early, at more deleted rows in a row than that
+   */
+  private boolean scan(Key from, Key before, int limit, int mostDeleted, List<Row> rows)
+      throws RocksDBException {
     try (var end = new Slice(before.bytes());
         var range = new ReadOptions(reading);
-        RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
+        RocksIterator cursor =
+            db.newIterator(
+                range.setIterateUpperBound(end).setMaxSkippableInternalKeys(mostDeleted))) {
       for (cursor.seek(from.bytes()); cursor.isValid(); cursor.next()) {
         rows.add(new Row(Key.wrap(cursor.key()), cursor.value()));
         if (rows.size() == limit) {
@@ -56,12 +86,14 @@ final class RocksView implements RowDatabase.View {
         }
       }
       cursor.status();
-      if (rows.size() >= LONG_PAGE) {
-        Thread.yield(); // Nothing takes a core from a virtual thread, and this may be a long walk.
-      }
-      return rows;
+      return true;
     } catch (RocksDBException e) {
-      throw new DamagedRows(e.getMessage(), e);
+      if (mostDeleted > 0
+          && e.getStatus() != null
+          && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return false;
+      }
+      throw e;
     }
   }
 

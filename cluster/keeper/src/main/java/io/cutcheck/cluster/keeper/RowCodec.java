@@ -82,7 +82,7 @@ final class RowCodec {
       from = page.getLast().key().successor();
       long bytes = page.stream().mapToLong(RowCodec::bytes).sum();
       limit = Math.clamp((long) limit * PAGE_BYTES / bytes, 1, Math.min(2 * limit, 256));
-      giveWay();
+      stopIfInterrupted();
     }
   }
 
@@ -99,16 +99,15 @@ final class RowCodec {
           reader.take(List.copyOf(page));
           page.clear();
           bytes = 0;
-          giveWay();
+          stopIfInterrupted();
         }
       }
       reader.take(page);
     }
   }
 
-  /** Nothing takes a core from a virtual thread, and a snapshot may take minutes. */
-  private static void giveWay() throws InterruptedException {
-    Thread.yield();
+  /** A snapshot may take minutes. */
+  private static void stopIfInterrupted() throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }

@@ -8,10 +8,11 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Adds a step of orders, expiry and dealing out to each block, while any is due. */
+/** Adds a few steps of orders, expiry and dealing out to each block, while any is due. */
 final class WorkOffDuty {
   private static final Logger LOG = LoggerFactory.getLogger(WorkOffDuty.class);
   private static final Duration AFTER_BUG = Duration.ofSeconds(10);
+  private static final int STEPS_A_BLOCK = 4;
 
   private final Clock clock;
   private boolean mayHaveMore = true;
@@ -33,7 +34,7 @@ final class WorkOffDuty {
       return;
     }
     try {
-      if (WorkOff.isDue(tx)) {
+      for (int step = 0; step < STEPS_A_BLOCK && WorkOff.isDue(tx); step++) {
         tx.atomically(new WorkOff()::apply);
         mayHaveMore = tx.bytes() > 0;
       }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,6 +64,30 @@ class RocksStoreTest {
     RowDatabase again = new RocksStore(folder).recover().getFirst();
     try (RowDatabase.View view = again.view()) {
       assertThat(all(view)).isNotEmpty().isEqualTo(all(model));
+    }
+    again.close();
+  }
+
+  @Test
+  void aScanMissesNoRowBeyondManyDeletedOnes() throws Exception {
+    int gap = 2 * TombstoneCompactor.MANY;
+    List<Key> keys = IntStream.range(0, 4 * gap).mapToObj(it -> Key.EMPTY.with("t", it)).toList();
+    List<Key> kept = List.of(keys.get(gap), keys.get(gap + 1), keys.get(3 * gap));
+    RowDatabase database = new RocksStore(folder).create();
+    database.write(keys.stream().map(key -> new Row(key, new byte[1])).toList());
+    database.write(
+        keys.stream().filter(key -> !kept.contains(key)).map(key -> new Row(key, null)).toList());
+
+    try (RowDatabase.View view = database.view()) {
+      for (Key from : List.of(Key.EMPTY, kept.getFirst())) {
+        assertThat(view.scan(from, Key.EMPTY.end(), 9)).map(Row::key).isEqualTo(kept);
+      }
+    }
+    database.close();
+
+    RowDatabase again = new RocksStore(folder).recover().getFirst();
+    try (RowDatabase.View view = again.view()) {
+      assertThat(view.scan(Key.EMPTY, Key.EMPTY.end(), 9)).map(Row::key).isEqualTo(kept);
     }
     again.close();
   }

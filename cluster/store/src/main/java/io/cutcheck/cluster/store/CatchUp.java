@@ -24,6 +24,10 @@ final class CatchUp {
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final Duration WITHOUT_PROGRESS = Duration.ofSeconds(15);
+
+  /** A large disk that has so many of its files in a row is left to the survey. */
+  private static final int ENOUGH_PRESENT = 10_000;
+
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final int FETCHED_AT_ONCE = 8;
 
@@ -54,11 +58,14 @@ final class CatchUp {
     views.current(null);
     progressAtNanos = tasks.clock().nanoTime();
     String after = null;
+    int present = 0;
     do {
       FilePage page = survey.ownPage(after);
-      fetch(survey.missingAmong(page).stream().map(row -> FileName.parse(row.name())).toList());
+      List<FileRow> missing = survey.missingAmong(page);
+      present = missing.isEmpty() ? present + page.files().size() : 0;
+      fetch(missing.stream().map(row -> FileName.parse(row.name())).toList());
       after = page.next();
-    } while (after != null && advances() && owed.size() < MOST_LACKING);
+    } while (after != null && present < ENOUGH_PRESENT && advances() && owed.size() < MOST_LACKING);
     if (!peers.isLarge()) {
       fetch(lackingElsewhere());
     }

@@ -47,7 +47,7 @@ final class LocalReplicas implements Collector.Place {
   LocalReplicas(Path store, DiskActivity activity, Clock clock) throws IOException {
     this.activity = activity;
     this.clock = clock;
-    folders = new RunFolders(store);
+    folders = new RunFolders(store, clock);
     setAside = new SetAsideFolder(store);
     mark = new DiskMark(store, folders);
   }

@@ -1,9 +1,11 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -11,10 +13,12 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,28 +28,59 @@ import org.slf4j.LoggerFactory;
  */
 final class RunFolders {
   private static final Logger LOG = LoggerFactory.getLogger(RunFolders.class);
+  private static final int COUNTED_AT_START = 10_000;
+
+  /** So a walk takes about a tenth of a core, and never holds up calls for long. */
+  private static final int RUNS_A_REST = 256;
+
+  private static final Duration REST = Duration.ofMillis(100);
 
   /** Takes the files of one run. */
-  interface Visitor<E extends Exception> {
-    void visit(List<FileName> files) throws IOException, E;
+  interface Visitor {
+    void visit(List<FileName> files) throws IOException, InterruptedException;
   }
 
-  private record Census(int runs, long files, long bytes) {}
+  private record Census(int runs, long files, long bytes) {
+    static final Census NONE = new Census(0, 0, 0);
+  }
 
   private final Path root;
+  private final Clock clock;
   private final boolean ignoresCase;
   private final AtomicInteger runs = new AtomicInteger();
   private final AtomicLong fileCount = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong changes = new AtomicLong();
 
-  RunFolders(Path store) throws IOException {
+  private volatile boolean counted;
+
+  RunFolders(Path store, Clock clock) throws IOException {
+    this.clock = clock;
     root = Files.createDirectories(store.resolve(FileName.RUNS));
     Path shouted = store.resolve("RUNS");
     ignoresCase = Files.exists(shouted) && Files.isSameFile(shouted, root);
     DurableFiles.syncFolder(store);
     DurableFiles.syncFolder(store.toAbsolutePath().getParent());
-    recount();
+    countFirst();
+  }
+
+  /** A large disk must not delay the start, so its figures are too low until the first recount. */
+  private void countFirst() throws IOException {
+    try (Stream<Path> folders = Files.list(root)) {
+      Census found = Census.NONE;
+      for (List<FileName> files :
+          folders
+              .map(this::readable)
+              .filter(it -> !it.isEmpty())
+              .limit(COUNTED_AT_START)
+              .toList()) {
+        found = plus(found, files);
+      }
+      set(found);
+      counted = found.runs < COUNTED_AT_START;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   Path root() {
@@ -54,6 +89,10 @@ final class RunFolders {
 
   Path path(FileName file) {
     return root.resolve(file.run()).resolve(file.leaf());
+  }
+
+  boolean isCounted() {
+    return counted;
   }
 
   int runs() {
@@ -106,10 +145,14 @@ final class RunFolders {
   }
 
   /** In no order. Files that come or go meanwhile may be missed. */
-  <E extends Exception> void forEachRun(Visitor<E> visitor) throws IOException, E {
+  void forEachRun(Visitor visitor) throws IOException, InterruptedException {
     try (DirectoryStream<Path> folders = Files.newDirectoryStream(root)) {
+      int passed = 0;
       for (Path folder : folders) {
-        List<FileName> files = readable(folder.getFileName().toString());
+        if (++passed % RUNS_A_REST == 0) {
+          clock.sleep(REST);
+        }
+        List<FileName> files = readable(folder);
         if (!files.isEmpty()) {
           visitor.visit(files);
         }
@@ -120,20 +163,25 @@ final class RunFolders {
   }
 
   /** Corrects the figures for what others have done to the folder, if it stands still meanwhile. */
-  void recount() throws IOException {
+  void recount() throws IOException, InterruptedException {
     long before = changes.get();
-    var found = new Census[] {new Census(0, 0, 0)};
-    forEachRun(
-        files -> {
-          long size = files.stream().mapToLong(file -> sizeOf(path(file))).sum();
-          found[0] =
-              new Census(found[0].runs + 1, found[0].files + files.size(), found[0].bytes + size);
-        });
-    if (changes.get() == before) {
-      runs.set(found[0].runs);
-      fileCount.set(found[0].files);
-      bytes.set(found[0].bytes);
+    var found = new Census[] {Census.NONE};
+    forEachRun(files -> found[0] = plus(found[0], files));
+    if (changes.get() == before || !counted) {
+      set(found[0]);
+      counted = true;
     }
+  }
+
+  private Census plus(Census sum, List<FileName> files) {
+    long size = files.stream().mapToLong(file -> sizeOf(path(file))).sum();
+    return new Census(sum.runs + 1, sum.files + files.size(), sum.bytes + size);
+  }
+
+  private void set(Census found) {
+    runs.set(found.runs);
+    fileCount.set(found.files);
+    bytes.set(found.bytes);
   }
 
   /** Zero if it can't be told. */
@@ -145,7 +193,8 @@ final class RunFolders {
     }
   }
 
-  private List<FileName> readable(String run) {
+  private List<FileName> readable(Path folder) {
+    String run = folder.getFileName().toString();
     try {
       return NameRule.isValid(run) ? filesOf(run) : List.of();
     } catch (IOException e) {

@@ -24,6 +24,7 @@ final class Scrubber {
 
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
+  private boolean begun;
   private int runsToSkip;
   private long owedMillis;
   private long damageSeen;
@@ -33,14 +34,17 @@ final class Scrubber {
     this.tasks = tasks;
     this.disk = disk;
     alertedAtNanos = tasks.clock().nanoTime();
-    // A node that restarts often must not always begin with the same ones.
-    runsToSkip = tasks.random().nextInt(Math.max(1, disk.folders().runs()));
   }
 
   void scrubAll() throws IOException, InterruptedException {
+    if (!disk.folders().isCounted()) {
+      return;
+    }
+    // A node that restarts often must not always begin with the same ones.
+    runsToSkip = begun ? 0 : tasks.random().nextInt(Math.max(1, disk.folders().runs()));
+    begun = true;
     long start = tasks.clock().nanoTime();
-    disk.folders().<InterruptedException>forEachRun(this::scrub);
-    runsToSkip = 0;
+    disk.folders().forEachRun(this::scrub);
     Duration rest = SHORTEST_ROUND.minus(tasks.clock().since(start));
     if (rest.isPositive()) {
       tasks.clock().sleep(rest);

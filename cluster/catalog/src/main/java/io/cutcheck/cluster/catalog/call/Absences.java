@@ -26,6 +26,11 @@ public final class Absences {
     return ABSENCES.get(rows, thing.parts().toArray()).map(Absence::at).orElse(0L);
   }
 
+  /** Begins the keys of the absences of all things whose keys begin so. */
+  public static Key keyOf(Key things) {
+    return ABSENCES.key(things.parts().toArray());
+  }
+
   /** Notes that this block deletes the thing, whether or not it was there. */
   public static void note(Transaction tx, Key thing) {
     Object[] parts = thing.parts().toArray();

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.file;
 
 import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -126,7 +127,11 @@ public final class FileTable {
       USES.put(tx, use, slice.file(), use.runId(), use.kind().name(), use.name());
     }
     if (old != null) {
-      dropIfUnused(tx, old.file());
+      // A pack's runs mostly go in order, and a look from its start would pass all that have gone.
+      Key uses = USES.key(old.file());
+      if (tx.stream(uses.with(use.runId()).end(), uses.end()).findAny().isEmpty()) {
+        dropIfUnused(tx, old.file());
+      }
       noteSparse(tx, old.file());
     }
   }

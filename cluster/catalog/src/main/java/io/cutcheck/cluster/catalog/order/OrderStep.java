@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.order;
 
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
@@ -9,9 +10,11 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
@@ -20,7 +23,9 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Supplier;
 
 /** One step of an order: its next few members and, after the last, its end. */
@@ -40,6 +45,9 @@ final class OrderStep {
   OrderRow take() {
     long id = batch().id();
     List<MemberRow> members = KeptRuns.withMembers(tx, batch(), order.cursor(), Orders.STEP);
+    if (order.removes() && !members.isEmpty()) {
+      readAhead(id, members);
+    }
     for (MemberRow member : members) {
       RunRow run = RunTable.find(tx, member.run(), member.runId()).orElse(null);
       if (order.removes()) {
@@ -56,6 +64,25 @@ final class OrderStep {
       finish();
     }
     return order.after(cursor, tally, finished ? ClusterState.clock(tx) : null);
+  }
+
+  /** A few scans cost less than a dozen lookups for each member. */
+  private void readAhead(long id, List<MemberRow> members) {
+    var byName =
+        new ArrayList<>(
+            List.of(
+                Rejections.REJECTIONS.key(id),
+                KeptRuns.KEPT.key(order.batch()),
+                Absences.keyOf(RunTable.RUNS.key())));
+    ResultTable.versions(tx, id).forEach(it -> byName.add(ResultTable.RESULTS.key(id, it)));
+    byName.forEach(rows -> readAhead(rows, members.getFirst().run(), members.getLast().run()));
+    LongSummaryStatistics ids = members.stream().mapToLong(MemberRow::runId).summaryStatistics();
+    readAhead(CheckTable.CHECKS.key(), ids.getMin(), ids.getMax());
+    readAhead(Checkpoints.CHECKPOINTS.key(), ids.getMin(), ids.getMax());
+  }
+
+  private void readAhead(Key rows, Object first, Object last) {
+    tx.readAhead(rows.with(first), rows.with(last).end(), 2 * Orders.STEP);
   }
 
   private void check(RunRow run) {
