@@ -100,7 +100,8 @@ final class MapReads {
 
   private Term atCut(BoundState state, int key) {
     int from = firstSlot(key, state.process(), 0);
-    int to = firstSlot(key, state.process() + 1, 0);
+    int to =
+        index.slotAt(origins[state.process() + 1] - 1, from, index.firstOfKey(key + 1), from) + 1;
     if (from == to) {
       return TermFactory.ZERO;
     }
