@@ -7,15 +7,10 @@ package io.cutcheck.detect.closure;
  * @param boxEvents the size up to which a box may always grow
  * @param windowStep how many new nodes each window takes in
  * @param windowOverlap how many nodes it keeps of the one before
- * @param repairStepsPerNode how long the windows' flow is repaired before it is thrown away
  * @param rareness a sum seldom changes if at most one event in so many changes it
  */
 record ClosureTuning(
-    int sweepSamples,
-    int boxEvents,
-    int windowStep,
-    int windowOverlap,
-    int repairStepsPerNode,
-    int rareness) {
-  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 8, 128);
+    int sweepSamples, int boxEvents, int windowStep, int windowOverlap, int rareness) {
+
+  static final ClosureTuning DEFAULT = new ClosureTuning(1 << 15, 1 << 14, 4096, 2048, 128);
 }

@@ -120,10 +120,17 @@ final class Contraction {
   private FlowNetwork numberedByRank() {
     int[] ranks = box.order.ranks();
     long[] keys = new long[segments.count];
+    long least = Integer.MAX_VALUE;
+    long greatest = 0;
     for (int segment = 0; segment < keys.length; segment++) {
-      keys[segment] = (long) ranks[segments.anchor[segment]] << Integer.SIZE | segment;
+      keys[segment] = ranks[segments.anchor[segment]];
+      least = Math.min(least, keys[segment]);
+      greatest = Math.max(greatest, keys[segment]);
     }
-    int[] byRank = RadixSort.lowHalvesByHigh(keys, box.order.openCount());
+    for (int segment = 0; segment < keys.length; segment++) {
+      keys[segment] = keys[segment] - least << Integer.SIZE | segment;
+    }
+    int[] byRank = RadixSort.lowHalvesByHigh(keys, (int) (greatest - least));
     for (int node = 0; node < byRank.length; node++) {
       nodeOf[byRank[node]] = node;
     }

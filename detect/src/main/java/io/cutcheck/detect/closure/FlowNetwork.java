@@ -49,16 +49,6 @@ final class FlowNetwork {
     }
   }
 
-  void clearFlow() {
-    for (int node = 0; node < nodes; node++) {
-      for (int arc = firstOut[node]; arc < firstOut[node + 1]; arc++) {
-        excess[node] += flow[arc];
-        excess[head[arc]] -= flow[arc];
-        flow[arc] = 0;
-      }
-    }
-  }
-
   /** The sum of all positive excesses. */
   long surplus() {
     long sum = 0;

@@ -6,22 +6,25 @@ import io.cutcheck.query.meter.Meter;
 import java.util.Arrays;
 
 /**
- * Highest-label pseudoflow (Hochbaum 2008; Chandran and Hochbaum 2009) on a range of nodes,
- * starting from whatever flow the network has.
+ * Lowest-label pseudoflow (Hochbaum 2008; Chandran and Hochbaum 2009) on a range of nodes, starting
+ * from whatever flow the network has.
  *
  * <p>Nodes form trees with all excess at the roots. A tree with a surplus looks for an open arc to
  * a node labelled one less, hangs itself there, and pushes its surplus to the new root, splitting
  * at arcs that fill up. Where it finds none, its lowest labels rise.
  *
  * <p>Invariant: a label falls by at most 1 along an open arc, never falls from parent to child, and
- * is 0 at a deficit. So a tree above a label that no node has can reach no deficit, and is done.
+ * is 0 at a deficit. So a tree above a label that no node has can reach no deficit. The lowest
+ * trees go first, so the surplus falls early. Now and then all labels are set to the true
+ * distances.
  */
 final class Pseudoflow {
-  /** The label of nodes that are done, or outside the range. */
+  /** The label of nodes outside the range. */
   private static final int OUT = Integer.MAX_VALUE;
 
   private static final int UNSEEN = OUT - 1;
 
+  private static final int STEPS_PER_RELABELLED = 6;
   private static final int STEPS_PER_CHARGE = 1 << 14;
 
   private final FlowNetwork network;
@@ -35,7 +38,8 @@ final class Pseudoflow {
   private final int[] firstRoot;
   private final int[] lastRoot;
   private final int[] nextRoot;
-  private int highest;
+  private int roots;
+  private int lowest;
 
   private long steps;
 
@@ -65,25 +69,28 @@ final class Pseudoflow {
 
   /** Moves flow among these nodes until no surplus there can reach a deficit there. */
   void solve(int from, int to) {
-    solveWithin(from, to, Long.MAX_VALUE);
+    surplus = to - from == network.nodes ? network.surplus() : surplus;
+    long period = (long) STEPS_PER_RELABELLED * (to - from);
+    do {
+      start(from, to);
+      work(period);
+      period += period / 16 + 1;
+    } while (isOpen());
+    Arrays.fill(label, from, to, OUT);
   }
 
-  /** The same, but gives up after about so many steps, and says whether it finished. */
-  boolean solveWithin(int from, int to, long mostSteps) {
-    surplus = to - from == network.nodes ? network.surplus() : surplus;
-    start(from, to);
-    steps = 0;
-    long charged = 0;
-    while (highest >= 0 && surplus >= bound && steps <= mostSteps) {
-      takeNextRoot();
-      if (steps - charged > STEPS_PER_CHARGE) {
-        meter.charge(steps - charged);
-        charged = steps;
+  private boolean isOpen() {
+    return roots > 0 && surplus >= bound;
+  }
+
+  private void work(long mostSteps) {
+    for (long done = 0; isOpen() && done <= mostSteps; done += steps) {
+      steps = 0;
+      while (isOpen() && steps <= Math.min(STEPS_PER_CHARGE, mostSteps)) {
+        takeNextRoot();
       }
+      meter.charge(steps);
     }
-    meter.charge(steps - charged + to - from);
-    Arrays.fill(label, from, to, OUT);
-    return highest < 0 || surplus < bound;
   }
 
   private void start(int from, int to) {
@@ -92,7 +99,9 @@ final class Pseudoflow {
     Arrays.fill(nodesWithLabel, 0, to - from + 2, 0);
     Arrays.fill(firstRoot, 0, to - from + 2, NONE);
     labelByDistance(from, to);
-    highest = 0;
+    meter.charge(to - from);
+    roots = 0;
+    lowest = 0;
     for (int node = to - 1; node >= from; node--) {
       if (label[node] != UNSEEN) {
         nodesWithLabel[label[node]]++;
@@ -140,33 +149,20 @@ final class Pseudoflow {
       nextRoot[lastRoot[level]] = root;
     }
     lastRoot[level] = root;
-    highest = Math.max(highest, level);
+    roots++;
+    lowest = Math.min(lowest, level);
   }
 
   private void takeNextRoot() {
-    int root = firstRoot[highest];
+    int root = firstRoot[lowest];
     if (root == NONE) {
-      highest--;
-      return;
-    }
-    firstRoot[highest] = nextRoot[root];
-    if (highest > 0 && nodesWithLabel[highest - 1] == 0) {
-      retire(root);
+      lowest++;
+    } else if (lowest > 0 && nodesWithLabel[lowest - 1] == 0) {
+      roots = 0;
     } else {
+      firstRoot[lowest] = nextRoot[root];
+      roots--;
       search(root);
-    }
-  }
-
-  private void retire(int root) {
-    int size = 0;
-    pending[size++] = root;
-    while (size > 0) {
-      int node = pending[--size];
-      nodesWithLabel[label[node]]--;
-      label[node] = OUT;
-      for (int child = forest.firstChild[node]; child != NONE; child = forest.nextSibling[child]) {
-        pending[size++] = child;
-      }
     }
   }
 

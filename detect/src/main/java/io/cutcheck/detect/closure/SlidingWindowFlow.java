@@ -9,10 +9,11 @@ import io.cutcheck.query.meter.Meter;
  * Here deficits travel forward instead: each that the window leaves behind moves one arc along the
  * longest path ahead of it. Those paths soon meet, at nodes that nearly all later ones reach, so
  * next to nothing is lost. A last solve over all nodes repairs what is, and alone makes the result
- * exact. Where news flows only one way much is lost, and a fresh start is quicker than the repair.
+ * exact. A short network is quicker solved at once.
  */
 final class SlidingWindowFlow {
   private static final int NONE = -1;
+  private static final int FEWEST_WINDOWS = 16;
 
   private SlidingWindowFlow() {}
 
@@ -20,13 +21,8 @@ final class SlidingWindowFlow {
   static void solve(FlowNetwork network, long bound, ClosureTuning tuning, Meter meter) {
     Pseudoflow pseudoflow = new Pseudoflow(network, bound, meter);
 
-    if (network.nodes > tuning.windowStep() + tuning.windowOverlap()) {
+    if (network.nodes > FEWEST_WINDOWS * tuning.windowStep()) {
       slide(network, pseudoflow, tuning);
-      long repairSteps = (long) tuning.repairStepsPerNode() * network.nodes;
-      if (network.surplus() < bound || pseudoflow.solveWithin(0, network.nodes, repairSteps)) {
-        return;
-      }
-      network.clearFlow();
     }
     pseudoflow.solve(0, network.nodes);
   }

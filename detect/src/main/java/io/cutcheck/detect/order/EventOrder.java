@@ -36,8 +36,7 @@ public final class EventOrder {
   private final Recomputable<RankedEdges> ranked = new Recomputable<>(() -> new RankedEdges(this));
   private int[] ranks;
 
-  /** Null unless this is a whole run with the ticks of a skew. */
-  private EventOrder withoutTicks;
+  private EventOrder withoutTicks = this;
 
   private EventOrder(Trace trace, Edges needs, int[] sweep, boolean total) {
     this.total = total;
@@ -84,7 +83,8 @@ public final class EventOrder {
     return order;
   }
 
-  EventOrder withoutTicks() {
+  /** For a whole run under a skew, the run as it was logged; for any other order, itself. */
+  public EventOrder withoutTicks() {
     return withoutTicks;
   }
 

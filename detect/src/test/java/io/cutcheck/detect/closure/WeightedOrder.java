@@ -37,7 +37,6 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
             1 << random.nextInt(9),
             1 << random.nextInt(7),
             random.nextInt(40),
-            random.nextInt(4),
             random.nextInt(1, 6));
     return new WeightedOrder(
         order, weights(trace, random), random.nextInt(4) == 0 ? ClosureTuning.DEFAULT : small);

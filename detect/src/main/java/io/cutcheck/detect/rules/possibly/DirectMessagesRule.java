@@ -82,7 +82,7 @@ public final class DirectMessagesRule implements Rule<PossiblyGoal> {
     Events events = order.events();
     int process = centre.process();
     context.meter().charge(events.processCount() + 16L * events.countOf(process));
-    Edges edges = othersRise ? order.neededBy() : order.needs();
+    Edges edges = othersRise ? order.withoutTicks().neededBy() : order.needs();
     int[] cut = othersRise ? order.greatest() : order.least();
     int last = (othersRise ? order.least() : order.greatest())[process];
     PartsAtCut parts = new PartsAtCut(sum.parts(), cut);

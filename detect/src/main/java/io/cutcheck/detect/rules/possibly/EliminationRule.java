@@ -20,8 +20,8 @@ import java.util.function.Predicate;
  * other parts hold there too, it is a witness. Cost: one pass each way.
  */
 public final class EliminationRule implements Rule<PossiblyGoal> {
-  private static final int SUMS_WITHOUT_TIMELINE = 2;
-  private static final int EVENTS_PER_CHANGE = 8;
+
+  private static final int EVENTS_PER_CHANGE = 4;
 
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
@@ -69,9 +69,7 @@ public final class EliminationRule implements Rule<PossiblyGoal> {
   /** Where there is a sum for each of many processes, the timeline spares most of them a pass. */
   private static boolean isPlainlyFalse(PossiblyGoal goal, PlanningContext context) {
     LinearConstraint constraint = goal.linear().filter(it -> !it.exact()).orElse(null);
-    if (constraint == null
-        || goal.memo.sumsEliminated++ < SUMS_WITHOUT_TIMELINE
-        || !WeightedSum.fits(constraint)) {
+    if (constraint == null || goal.isWhole || !WeightedSum.fits(constraint)) {
       return false;
     }
     WeightedSum sum = new WeightedSum(constraint, goal.order().events());

@@ -22,7 +22,6 @@ public final class PossiblyGoal implements Goal {
   static final class Memo {
     final Map<Formula, Conclusion> conjunctsAlone = new IdentityHashMap<>();
     long stepsOnPivots;
-    int sumsEliminated;
   }
 
   /** True unless it is derived from another such goal. Some rules are worth trying only once. */
