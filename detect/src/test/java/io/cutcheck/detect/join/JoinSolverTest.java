@@ -75,6 +75,23 @@ class JoinSolverTest {
         _ -> Stream.generate(() -> queries).flatMap(List::stream).iterator()::next);
   }
 
+  /** A tree of zones has a power of two of leaves, and the last may have no rows. */
+  @Test
+  void anEmptyZoneIsNoMember() {
+    List<String> queries =
+        List.of(
+            "possibly ended and any(not any(seq(e) - seq(f) <= -1 for f in events if f.a) for e in"
+                + " events)",
+            "possibly ended and any(not any(ts(sender(n)) > ts(sender(m)) for n in sent) for m in"
+                + " sent)",
+            "possibly ended and any(not any(ts(sender(n)) >= ts(sender(m)) for n in sent) for m in"
+                + " sent)");
+    compare(
+        20,
+        seed -> RandomRuns.withHistory(seed, 2, 150),
+        _ -> Stream.generate(() -> queries).flatMap(List::stream).iterator()::next);
+  }
+
   @Test
   void aCaseThatIsDecidedOnlyWhenItIsEvaluatedAgainIsNotGivenUp() {
     Trace trace = RandomRuns.of(770160L, 5, 10).trace();

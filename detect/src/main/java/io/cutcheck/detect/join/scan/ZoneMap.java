@@ -100,7 +100,13 @@ final class ZoneMap {
             || times[4 * node + 3] < firstState)) {
       node = skip(node);
     }
-    return node;
+    return node == END || isEmpty(node) ? END : node;
+  }
+
+  /** Such zones fill the tree's right end, and their summaries are no intervals. */
+  private boolean isEmpty(int node) {
+    int levelsBelow = Integer.numberOfLeadingZeros(node) - Integer.numberOfLeadingZeros(leaves);
+    return firstPlace(node << levelsBelow) == end;
   }
 
   private int leafOf(int place) {
