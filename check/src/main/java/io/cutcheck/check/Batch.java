@@ -78,11 +78,12 @@ public record Batch(
       for (RunSource run : runs) {
         // A result keeps its run's share of the memory until it is delivered: proofs are large.
         long bytes = shared ? Math.min(heap, memoryFor(run)) : heap;
+        long mostEvents = 0;
         while (started.size() >= 2 * threads || bytes > heap - reserved(started)) {
-          deliverFirst(started, shared, pool, listener);
+          mostEvents = Math.max(mostEvents, deliverFirst(started, shared, pool, listener));
         }
         if (started.isEmpty()) {
-          HeapTrimmer.betweenRuns();
+          HeapTrimmer.betweenRuns(mostEvents);
         }
         started.add(new Job(run, bytes, pool.submit(() -> checkOne(run, ownThreads, listener))));
       }
@@ -112,7 +113,8 @@ public record Batch(
     }
   }
 
-  private void deliverFirst(
+  /** Returns how many events the run may have had. */
+  private long deliverFirst(
       Deque<Job> started, boolean shared, ExecutorService pool, Listener listener)
       throws IOException, InterruptedException {
     Job job = started.remove();
@@ -126,9 +128,10 @@ public record Batch(
     }
     if (result.state() == Future.State.SUCCESS) {
       listener.done(job.run(), result.resultNow());
-    } else {
-      listener.failed(job.run(), result.exceptionNow());
+      return result.resultNow() instanceof Report report ? report.events() : Long.MAX_VALUE;
     }
+    listener.failed(job.run(), result.exceptionNow());
+    return Long.MAX_VALUE;
   }
 
   private static boolean mayLackMemory(Future<RunResult> result) {

@@ -10,11 +10,14 @@ final class HeapTrimmer {
   /** While a run is alive, a collection moves it. That is not worth doing on a smaller heap. */
   private static final long TOLERATED_BYTES = 1000L << 20;
 
+  /** A full collection after such runs would free nothing more, and cost a third of their time. */
+  private static final long MOST_EVENTS_THAT_DIE_YOUNG = 50_000;
+
   private long aliveBytes;
 
-  /** Nothing is alive between runs, so a full collection is nearly free. */
-  static void betweenRuns() {
-    if (usedBytes() > GARBAGE_WORTH_COLLECTING) {
+  /** Nothing is alive between runs, so a full collection costs little beside a large one. */
+  static void betweenRuns(long lastEvents) {
+    if (lastEvents > MOST_EVENTS_THAT_DIE_YOUNG && usedBytes() > GARBAGE_WORTH_COLLECTING) {
       System.gc();
     }
   }
