@@ -17,6 +17,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
 | | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |
 | | [fixed-costs](fixed-costs.md) | parsing in two passes gained nothing; what fitting need not do for each run |
+| | [small-runs](small-runs.md) | what a question costs before it looks at an event, and why little of that can be kept between runs |
 | | [query-front-end](query-front-end.md) | a parser by hand, and how a query is fitted to a run |
 | | [suites-as-code](suites-as-code.md) | definitions are expanded on tokens, with a source map; warnings of empty passes |
 | | [span-order](span-order.md) | ordering OpenTelemetry spans whose clock is coarse |
