@@ -44,9 +44,6 @@ public final class MaximumClosure {
 
   private record Window(int firstTick, int lastTick) {}
 
-  /** With more ticks than one in so many at the bound, the windows cover much of the run. */
-  private static final int TICKS_PER_HIGH_TICK = 4;
-
   private static final int SIZE_TO_OVERLAP = 6;
   private static final int PASSES_PER_FLOW = 20;
   private static final int EVENTS_PER_TRIED = 16;

@@ -4,8 +4,7 @@ import java.util.Arrays;
 
 /**
  * Stretches of a box's events that each become one node of a flow network. They are listed process
- * by process. A segment stands for the sends from its start until the next one's, and for the
- * receipts since the anchor of the one before, up to its own.
+ * by process. A segment's anchor is its last event that needs another process.
  */
 final class Segments {
   final EventBox box;
