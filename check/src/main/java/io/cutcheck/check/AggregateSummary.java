@@ -6,6 +6,7 @@ import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Query;
 import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
+import io.cutcheck.verify.witness.ExtremeOfFlags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -45,7 +46,13 @@ final class AggregateSummary {
     this.facts = facts;
     this.fold = aggregate.fold();
     this.domain = aggregate.clauses().size() == 1 ? aggregate.clauses().getFirst().domain() : null;
-    if (fold == Fold.ANY || fold == Fold.ALL) {
+    if (ExtremeOfFlags.of(aggregate).orElse(null) instanceof ExtremeOfFlags flags) {
+      evaluator.forEachMemberWith(
+          true, flags.some(), around, (names, _) -> add(names, flags.value()));
+      if (!top.isEmpty()) {
+        return;
+      }
+    } else if (fold == Fold.ANY || fold == Fold.ALL) {
       evaluator.forEachMemberWith(fold == Fold.ANY, aggregate, around, this::add);
       settled = !top.isEmpty();
     } else if (fold == Fold.COUNT) {

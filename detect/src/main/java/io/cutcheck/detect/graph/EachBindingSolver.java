@@ -38,6 +38,7 @@ public final class EachBindingSolver {
   private static final int STEPS_PER_BINDING = 2_000;
 
   private static final int STEPS_PER_MATCH = 40;
+  private static final int FEW_BINDINGS = 100;
 
   private final Query query;
   private final GraphContext context;
@@ -172,8 +173,16 @@ public final class EachBindingSolver {
    */
   private boolean removeThoseWithBottlenecks(Set<IntList> open) {
     int before = open.size();
-    Meter meter = context.meter().share(context.meter().remaining() / 4);
     EventOrder order = context.order();
+    long pass = Math.max(EngineLimits.LEAST_STEPS_PER_PASS, order.openCount());
+    Meter meter =
+        context
+            .meter()
+            .share(
+                Math.min(
+                    context.meter().remaining() / 4,
+                    (EngineLimits.SHORT_JOIN_PASSES + before) * pass));
+    List<IntList> few = before <= FEW_BINDINGS ? List.copyOf(open) : List.of();
     Reachability reachability = context.reachability(meter);
     IntArrayList needed = new IntArrayList();
     IntArrayList excluded = new IntArrayList();
@@ -199,21 +208,21 @@ public final class EachBindingSolver {
           }
         };
     try {
-      if (before > 1) {
-        context
-            .joins()
-            .list(
-                Filters.added(bindings.clauses(), List.of(bindings.body())),
-                stateNumbers(),
-                order.least(),
-                order.greatest(),
-                new StringCodes(context.trace()),
-                meter,
-                settle);
+      if (before <= 1
+          || context
+              .joins()
+              .listBindings(
+                  Filters.added(bindings.clauses(), List.of(bindings.body())),
+                  stateNumbers(),
+                  meter,
+                  settle)) {
+        return open.size() < before;
       }
     } catch (OutOfSteps _) {
       // Those that it has not come to are decided one by one.
     }
+    // The checker's join would not end either, and need not run if each binding has its steps.
+    open.addAll(few);
     return open.size() < before;
   }
 

@@ -108,6 +108,24 @@ public final class JoinSolver {
       StringCodes codes,
       Meter meter,
       Consumer<RowCursor> action) {
+    return list(clauses, columns, new CutRange(least, greatest), false, codes, meter, action);
+  }
+
+  /** The same for the clauses of a {@code for}, at all cuts. A cut need not have their messages. */
+  public boolean listBindings(
+      List<Expr.Clause> clauses, List<Expr> columns, Meter meter, Consumer<RowCursor> action) {
+    CutRange all = new CutRange(order.least(), order.greatest());
+    return list(clauses, columns, all, true, new StringCodes(order.trace()), meter, action);
+  }
+
+  private boolean list(
+      List<Expr.Clause> clauses,
+      List<Expr> columns,
+      CutRange range,
+      boolean fixesMessages,
+      StringCodes codes,
+      Meter meter,
+      Consumer<RowCursor> action) {
     Span span = clauses.getFirst().domain().span();
     Expr whole = new Expr.Aggregate(Expr.Fold.ANY, new Expr.And(columns, span), clauses, span);
     if (whole.hasTabularForm() || JoinQuery.isTooLong(whole)) {
@@ -116,9 +134,13 @@ public final class JoinSolver {
     Selection selection = ScalarTranslator.select(clauses, columns, order.trace(), codes);
     ColumnStore store = new ColumnStore(indexes, codes, meter);
     for (ConjunctiveQuery alternative : selection.alternatives()) {
-      CutBounds bounds = new CutBounds(order, indexes, least, greatest, meter);
+      CutBounds bounds = new CutBounds(order, indexes, range.least(), range.greatest(), meter);
       if (!RowCursor.list(
-          selection, alternative, new JoinContext(order, indexes, store, bounds, meter), action)) {
+          selection,
+          alternative,
+          new JoinContext(order, indexes, store, bounds, meter)
+              .fixingMessages(fixesMessages ? selection.names() : List.of()),
+          action)) {
         return false;
       }
     }

@@ -45,7 +45,6 @@ public final class EngineLimits {
   public static final int BALANCE_PASSES = 600;
   public static final int LAW_PASSES = 500;
 
-  public static final int PIVOT_PASSES = 1_500;
   public static final int CUTTING_PLANE_PASSES = 600;
   public static final int FIRST_TIME_PASSES = 1_000;
   public static final int BOTTLENECK_PASSES = 300;

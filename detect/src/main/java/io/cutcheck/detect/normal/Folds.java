@@ -5,6 +5,7 @@ import io.cutcheck.query.Expr.Aggregate;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnboundNames;
@@ -18,6 +19,10 @@ final class Folds {
   /** A sum of sums is one sum, a conditional with 0 is a filter, and a sum of ones is a count. */
   static Expr sum(Comprehension given, Expr body) {
     Comprehension members = given.narrowed();
+    if (Lists.any(
+        members.conditions(), it -> it instanceof Expr.BooleanLiteral test && !test.value())) {
+      return new Expr.IntegerLiteral(0, members.span());
+    }
     return switch (body) {
       case Expr.Conditional it when is(it.otherwise(), 0) ->
           sum(members.where(it.condition()), it.then());

@@ -12,6 +12,7 @@ import io.cutcheck.trace.Events;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -40,12 +41,12 @@ public final class ScheduleTrials {
 
   /** A schedule that avoids the formula, if a greedy one gets through. Not for a slice. */
   public Optional<Supplier<Schedule>> avoid() {
-    return avoid(false).or(() -> avoid(true));
+    return avoid(false, meter::poll).or(() -> avoid(true, meter::poll));
   }
 
   /** The same with one plan: that which hurries the helpful events, or else the run's order. */
-  public Optional<Supplier<Schedule>> avoid(boolean eagerly) {
-    return GreedyScheduler.avoid(program, eagerly, deadEnds::add);
+  public Optional<Supplier<Schedule>> avoid(boolean eagerly, LongConsumer steps) {
+    return GreedyScheduler.avoid(program, eagerly, deadEnds::add, steps);
   }
 
   /** A schedule that avoids the formula, by steering that keeps close to this order of events. */

@@ -41,6 +41,9 @@ public final class BlockContext {
   /** The names of the outermost block. */
   public List<Name> outerNames = List.of();
 
+  /** Those of them that stand for their messages whether or not the cut has these. */
+  public List<Name> fixedMessages = List.of();
+
   /** Each operator is done with it before it calls another. */
   final BatchSearch search;
 

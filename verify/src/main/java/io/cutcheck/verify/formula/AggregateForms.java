@@ -44,6 +44,9 @@ public final class AggregateForms {
 
   /** "x if c else 0" adds x where c holds, and a sum of sums is one sum. */
   static JoinFormula sum(Block members, JoinFormula body) {
+    if (members.conjuncts().contains(Constant.FALSE)) {
+      return Constant.FALSE;
+    }
     if (body instanceof Aggregate inner && inner.fold() == Fold.SUM) {
       return sum(members.and(inner.members()), inner.value());
     }

@@ -59,19 +59,24 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     list(
         formulas ->
             formulas.project(generator.clauses(), ((Tabular.Row) generator.body()).columns()),
+        false,
         box,
         meter,
         action);
   }
 
-  /** The same for the {@linkplain FormulaBuilder#projectNames bindings} of some clauses. */
+  /**
+   * The same for the {@linkplain FormulaBuilder#projectNames bindings} of a {@code for}. Its
+   * messages are bound once and for all, so a cut need not have them.
+   */
   public void listBindings(
       List<Expr.Clause> clauses, CutInterval box, Meter meter, Consumer<YieldedRow> action) {
-    list(formulas -> formulas.projectNames(clauses), box, meter, action);
+    list(formulas -> formulas.projectNames(clauses), true, box, meter, action);
   }
 
   private void list(
       Function<FormulaBuilder, Projection> source,
+      boolean fixesMessages,
       CutInterval box,
       Meter meter,
       Consumer<YieldedRow> action) {
@@ -81,6 +86,7 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     for (Block block : new BlockExpander(meter).of(JoinFormula.any(projection.members()))) {
       var context = new BlockContext(columns, order, order, sizes, formulas::newNumber, meter);
       context.box = box;
+      context.fixedMessages = fixesMessages ? projection.members().names() : List.of();
       OuterNest.list(context, block, projection, action);
     }
   }

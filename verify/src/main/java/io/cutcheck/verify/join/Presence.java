@@ -84,6 +84,7 @@ final class Presence {
   static Sink assume(BlockContext context, Name name, Sink next) {
     return switch (name) {
       case Name.Keys _ -> next;
+      case Name.Messages it when context.fixedMessages.contains(it) -> next;
       case Name.States it when it.tense() == Name.Tense.HISTORY -> next;
       case Name.States it -> {
         var range =

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
@@ -64,7 +65,11 @@ final class CaseDivider {
 
   List<OpenCase> inTwoOrMore(OpenCase given) {
     OpenCase open = new OpenCase(given.term(), given.cuts(), Stage.SEARCH);
-    RelevantEvents relevant = new RelevantEvents(open.term(), open.cuts(), meter);
+    // Elimination sees to the local conjuncts.
+    List<GroundTerm> others =
+        Lists.filter(open.term().conjuncts(), it -> !(it instanceof GroundTerm.Local));
+    GroundTerm hard = others.isEmpty() ? open.term() : new GroundTerm.Extreme(false, others, 0, 1);
+    RelevantEvents relevant = new RelevantEvents(hard, open.cuts(), meter);
     // Where messages tie the processes together, one event divides them all into earlier and later.
     List<OpenCase> halves = onEvent(open, mostCentral(relevant.events(), open.cuts()));
     if (3 * halves.stream().mapToLong(half -> half.cuts().width()).sum()

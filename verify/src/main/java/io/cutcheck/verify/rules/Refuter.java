@@ -57,6 +57,7 @@ final class Refuter {
   Optional<OpenCase> narrow(OpenCase given) {
     CutInterval cuts = given.cuts();
     GroundTerm term = Restriction.of(given.term(), cuts, meter);
+    term = given.stage() == Stage.SEARCH ? term : LocalAssumption.within(term, meter);
     boolean withSums = false;
     for (int round = 0; round < CheckerLimits.MAX_ROUNDS && !(term instanceof Constant); round++) {
       ConjunctSlice slice = new ConjunctSlice(term, meter);

@@ -114,6 +114,10 @@ record ExprCompiler(
    * own equalities. But hints lead straight to the tuple of an outermost one, so that stays whole.
    */
   private CompiledExpr aggregate(Expr.Aggregate it) {
+    if (ExtremeOfFlags.of(it).orElse(null)
+        instanceof ExtremeOfFlags(Expr.Aggregate some, long value)) {
+      return conditional(aggregate(some), constant(value), constant(0));
+    }
     // Each part gets a copy of the filters, so splitting there too would multiply at each level.
     if (!isSplittable(it)
         || scope.isEmpty() && !hints.isEmpty()
@@ -250,6 +254,17 @@ record ExprCompiler(
       // One member is enough, and a hint may name it.
       return new AggregateCompiler(this, it.clauses())
           .fold(Expr.Fold.ANY, new Expr.Comparison(relation, it.body(), right, it.span()));
+    }
+    if (left instanceof Expr.Aggregate it
+        && it.fold() == Expr.Fold.COUNT
+        && right instanceof Expr.IntegerLiteral(long bound, _)
+        && bound == (relation == Relation.AT_LEAST || relation == Relation.LESS ? 1 : 0)) {
+      return new AggregateCompiler(this, it.clauses())
+          .fold(Expr.Fold.ANY, it.body())
+          .negatedIf(
+              relation == Relation.EQUAL
+                  || relation == Relation.LESS
+                  || relation == Relation.AT_MOST);
     }
     CompiledExpr plainLeft = compile(left);
     CompiledExpr plainRight = compile(right);

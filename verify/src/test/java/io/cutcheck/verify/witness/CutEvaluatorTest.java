@@ -162,7 +162,7 @@ class CutEvaluatorTest {
             throw new CancellationException();
           }
         };
-    Expr quadratic = predicate("count((m.id + n.id) % 7 == 0 for m in sent for n in sent) > 0");
+    Expr quadratic = predicate("count((m.id + n.id) % 7 == 0 for m in sent for n in sent) > 1");
     assertThatThrownBy(() -> atTheEnd(Meter.of(Long.MAX_VALUE, hundredth)).isTrue(quadratic))
         .isInstanceOf(CancellationException.class);
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.ColumnStore;
@@ -48,6 +49,9 @@ public final class JoinContext {
   /** False at a single cut, and where any members are in some cut together. */
   boolean timeMatters;
 
+  /** The names that stand for their messages whether or not the cut has these. */
+  List<BoundName> fixedMessages = List.of();
+
   /** The names of each nest of loops, for the plan. */
   final List<List<JoinPlan.Name>> loops = new ArrayList<>();
 
@@ -73,6 +77,12 @@ public final class JoinContext {
     this.timeMatters = !bounds.isSingleCut();
     this.reachability = new Reachability(order, clusters, meter);
     this.meter = meter;
+  }
+
+  /** For the names of a {@code for}, which are bound once and for all. */
+  public JoinContext fixingMessages(List<BoundName> names) {
+    fixedMessages = names;
+    return this;
   }
 
   /** The first of so many slots that nothing else in this join uses. */

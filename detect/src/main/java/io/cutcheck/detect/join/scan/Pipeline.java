@@ -98,7 +98,9 @@ final class Pipeline {
                   ? then(ofRanges::applyIfUseful, stage)
                   : ofRanges.before(stage));
       for (BoundName name : paths.get(place).binds()) {
-        if (name.isMessage() && !scope.context.bounds.isSingleCut()) {
+        if (name.isMessage()
+            && !scope.context.bounds.isSingleCut()
+            && !scope.context.fixedMessages.contains(name)) {
           stage = then(new MessageWindows(scope, name), stage);
         }
       }

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 public final class DefinitelyGoal implements Goal {
   private static final int MOST_SUMS = 3;
   private static final int MOST_CUTS_BEYOND = 32;
-  private static final int PASSES_PER_TRIALS = 100;
+  private static final int PASSES_PER_TRIALS = 8;
 
   private static final int MOST_RARE_EVENTS = 1 << 15;
 

@@ -17,6 +17,6 @@ public enum GreedyScheduleRule implements Rule<DefinitelyGoal> {
 
   @Override
   public Optional<Conclusion> apply(DefinitelyGoal goal, PlanningContext context) {
-    return goal.trials().avoid(this == EAGER).map(Conclusion::avoided);
+    return goal.trials().avoid(this == EAGER, context.meter()::charge).map(Conclusion::avoided);
   }
 }

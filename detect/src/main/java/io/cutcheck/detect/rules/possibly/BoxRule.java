@@ -126,6 +126,12 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     if (disjunct instanceof Formula.Truth || AnyIntervalRule.takes(disjunct)) {
       return 0;
     }
+    if (Lists.all(
+            FormulaFactory.conjuncts(disjunct),
+            it -> it instanceof Formula.Compare(_, InFlightSum _, Term.Constant _))
+        && cases <= CASES_PER_PROCESS * processes) {
+      return 0;
+    }
     if (hasExactMethod(disjunct)) {
       // A process's own messages bound its inbox more quickly.
       boolean readsMessages =

@@ -2,7 +2,6 @@ package io.cutcheck.detect.rules.possibly;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
-import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
@@ -21,24 +20,22 @@ import java.util.Optional;
 public final class PivotRule implements Rule<PossiblyGoal> {
   @Override
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
-    PossiblyGoal.Memo memo = goal.memo;
-    long most = context.stepsOfPasses(EngineLimits.PIVOT_PASSES);
+
     List<Formula> parts =
         goal.formula() instanceof Formula.Compare
             ? List.of(goal.formula())
             : goal.conjuncts().irregularParts();
     if (!goal.mayPivot
-        || memo.stepsOnPivots > most
         || !(PivotCases.of(goal.formula(), parts, context).orElse(null)
             instanceof PivotCases pivot)) {
       return Optional.empty();
     }
     List<Derivation> refutations = new ArrayList<>();
     for (int number = 0; number < pivot.cases(); number++) {
-      long before = context.meter().used();
+
       Conclusion conclusion = solveCase(pivot, number, goal.withoutPivots(), context);
-      memo.stepsOnPivots += context.meter().used() - before;
-      if (!(conclusion instanceof Conclusion.Refuted refuted) || memo.stepsOnPivots > most) {
+
+      if (!(conclusion instanceof Conclusion.Refuted refuted)) {
         return Optional.of(conclusion).filter(Conclusion.Witness.class::isInstance);
       }
       refutations.add(refuted.derivation());

@@ -18,10 +18,9 @@ import java.util.Optional;
  * perhaps of a single part. It keeps what several of them need.
  */
 public final class PossiblyGoal implements Goal {
-  /** Cases often have the same conjuncts, and together they may spend only so much on pivots. */
+  /** Cases often have the same conjuncts. */
   static final class Memo {
     final Map<Formula, Conclusion> conjunctsAlone = new IdentityHashMap<>();
-    long stepsOnPivots;
   }
 
   /** True unless it is derived from another such goal. Some rules are worth trying only once. */

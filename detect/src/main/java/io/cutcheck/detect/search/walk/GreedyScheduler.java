@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -49,22 +50,25 @@ public final class GreedyScheduler {
     due = space.least();
   }
 
-  /** The program must not be projected. If it fails, it tells at which cut it ended. */
+  /**
+   * The program must not be projected. It tells its steps and, if it fails, at which cut it ended.
+   */
   public static Optional<Supplier<Schedule>> avoid(
-      Program program, boolean eagerly, Consumer<int[]> deadEnds) {
+      Program program, boolean eagerly, Consumer<int[]> deadEnds, LongConsumer steps) {
     Monotonicity monotonicity = new Monotonicity(program);
     EventOrder order = program.space().order();
     int[] plan = eagerly ? LazyScheduler.asNeededBy(order, monotonicity.helpful()) : order.sweep();
-    return new GreedyScheduler(program, monotonicity).follow(plan, deadEnds);
+    return new GreedyScheduler(program, monotonicity).follow(plan, deadEnds, steps);
   }
 
   /** As {@link #avoid}, with a topological order of all events for its plan. */
   public static Optional<Supplier<Schedule>> along(Program program, int[] events) {
-    return new GreedyScheduler(program, new Monotonicity(program)).follow(events, _ -> {});
+    return new GreedyScheduler(program, new Monotonicity(program)).follow(events, _ -> {}, _ -> {});
   }
 
   /** The plan gives the event at each place of a topological order. Empty if no way was found. */
-  private Optional<Supplier<Schedule>> follow(int[] plan, Consumer<int[]> deadEnds) {
+  private Optional<Supplier<Schedule>> follow(
+      int[] plan, Consumer<int[]> deadEnds, LongConsumer steps) {
     CutWalker walker = stepper.walker();
     if (walker.isTrue()) {
       return Optional.empty();
@@ -72,6 +76,7 @@ public final class GreedyScheduler {
     for (int place = whileFalse(plan, 0); place < plan.length; ) {
       place = whileFalse(plan, runningAhead(plan, place));
     }
+    steps.accept(walker.work() + tries);
     int[] cut = walker.positions();
     if (Arrays.equals(cut, space.greatest())) {
       return Optional.of(() -> space.order().schedule(made.elements()));
