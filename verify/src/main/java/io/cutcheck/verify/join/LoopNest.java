@@ -185,12 +185,18 @@ abstract class LoopNest {
     }
     return Stream.concat(block.conjuncts().stream(), Stream.of(value))
         .filter(it -> !it.hasAggregate())
+        .sorted(Comparator.comparingInt(LoopNest::toleranceOfAbsentKeys))
         .flatMap(JoinFormula::flattened)
         .filter(it -> it instanceof Read read && atKnownKey.test(read))
         .map(Read.class::cast)
         .findFirst()
         .map(it -> List.of(Access.holders(context, it, false), Access.nonHolders(context, it)))
         .orElseGet(() -> List.of(Access.members(context, name, block)));
+  }
+
+  private static int toleranceOfAbsentKeys(JoinFormula conjunct) {
+    Operator operator = conjunct instanceof JoinFormula.Operation it ? it.operator() : null;
+    return operator == Operator.EQUAL ? 0 : operator == Operator.NOT_EQUAL ? 2 : 1;
   }
 
   /** The operator that gives the rows of a table: those that may meet its own conjuncts. */

@@ -42,10 +42,11 @@ final class JoinOrder {
     this.conditions = conditions;
     this.paths = new AccessPaths(scope, conditions, needed.size() > conditions.size());
     this.neededEntries = distinct(Lists.flatMap(needed, Scalars::requiredEntries));
-    this.otherEntries =
-        distinct(
-            Lists.flatMap(
-                Lists.filter(conditions, it -> !Scalars.hasAggregate(it)), Scalars::entries));
+    // An absent key fails most equalities, and passes most disagreements.
+    List<Scalar> plain = new ArrayList<>(Lists.filter(conditions, it -> !Scalars.hasAggregate(it)));
+    plain.sort(
+        Comparator.comparingInt(it -> Scalars.isEquality(it) ? 0 : isDisagreement(it) ? 2 : 1));
+    this.otherEntries = distinct(Lists.flatMap(plain, Scalars::entries));
   }
 
   private static List<Scalar.OfEntry> distinct(List<Scalar.OfEntry> entries) {
