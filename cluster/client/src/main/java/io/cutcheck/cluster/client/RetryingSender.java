@@ -28,7 +28,7 @@ import javax.net.ssl.SSLContext;
 
 /** Sends a call to the nodes in turn until one answers it. Every call is safe to repeat. */
 final class RetryingSender implements AutoCloseable {
-  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
 
   /**
@@ -36,6 +36,9 @@ final class RetryingSender implements AutoCloseable {
    * the next as much more, so that it also ends on a cluster that is merely slow.
    */
   private static final Duration SILENCE = Duration.ofMillis(2500);
+
+  /** Repeating a call with no larger body costs little, so it allows half as much. */
+  private static final int CHEAP_BYTES = 1 << 20;
 
   private static final int MOST_SILENCES = 8;
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
@@ -47,6 +50,7 @@ final class RetryingSender implements AutoCloseable {
   private final String token;
   private final Duration patience;
   private final HttpClient http;
+  private volatile boolean warm;
   private final AtomicInteger turn =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
@@ -106,11 +110,12 @@ final class RetryingSender implements AutoCloseable {
       long pauseMillis = attempt < Math.min(servers.size(), 3) ? 0 : 300;
       try {
         HttpResponse<byte[]> response =
-            attempt(server, allowedSilence(silences), method, path, body, reader);
+            attempt(server, allowedSilence(silences, body), method, path, body, reader);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
           failingSinceNanos.set(null);
+          warm = true;
           return response;
         }
         failure =
@@ -155,7 +160,11 @@ final class RetryingSender implements AutoCloseable {
   }
 
   /** With nowhere else to go, there is less reason to hurry. */
-  private Duration allowedSilence(int silences) {
+  private Duration allowedSilence(int silences, BodyPublisher body) {
+    boolean cheap = body.contentLength() >= 0 && body.contentLength() <= CHEAP_BYTES;
+    if (cheap && warm && silences == 0 && servers.size() > 1) {
+      return SILENCE.dividedBy(2);
+    }
     return SILENCE.multipliedBy(Math.min(MOST_SILENCES, silences + (servers.size() == 1 ? 2 : 1)));
   }
 

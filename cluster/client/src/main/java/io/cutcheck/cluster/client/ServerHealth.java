@@ -8,12 +8,12 @@ import java.time.Duration;
 
 /**
  * What a client knows of one node. A call may rightly take minutes, so a dead node is told from a
- * busy one by probing it, once a second for all the calls that ask. A node that has failed gets no
+ * busy one by probing it, twice a second for all the calls that ask. A node that has failed gets no
  * new call until a probe says that it is ready: this is a circuit breaker, and no real call is
  * spent on finding out.
  */
 final class ServerHealth {
-  private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
+  private static final Duration PROBE_EVERY = Duration.ofMillis(500);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
   private final URI url;

@@ -201,6 +201,15 @@ public final class Scheduler {
                     && clock.hasElapsed(LATE_FROM, p.history.requestedAtNanos()));
   }
 
+  /** For how long the oldest small run has been here, as a validation or a first check. */
+  public synchronized Duration longestSmallWait() {
+    return permits.stream()
+        .filter(p -> p.workClass == WorkClass.UPLOAD && p.isSmall())
+        .map(p -> clock.since(p.history.requestedAtNanos()))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
+  }
+
   /** The core time that a class of work has had since the node started. */
   public synchronized Duration timeUsedBy(WorkClass workClass) {
     return Duration.ofNanos(allocator.usedNanos(workClass));

@@ -36,6 +36,15 @@ final class KeeperChoice {
     this.servesItself = servesItself;
     breaker = new CircuitBreaker(context.tasks());
     context.peers().onChange(this::spareAtFirst, _ -> {});
+    context.peers().onSilence(this::leaveSilent);
+  }
+
+  private synchronized void leaveSilent(String node) {
+    if (!context.peers().isLarge()
+        && context.peers().isSilent(node)
+        && upstreams.get(node) instanceof Upstream keeper) {
+      abandon(keeper);
+    }
   }
 
   /** A keeper that has just started is cold, so a large cluster's nodes return to it one by one. */

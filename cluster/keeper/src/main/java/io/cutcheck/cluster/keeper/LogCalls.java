@@ -6,6 +6,7 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,9 +63,12 @@ final class LogCalls {
     JavaType type =
         HttpJson.MAPPER.getTypeFactory().constructParametricType(Reply.class, call.answer());
     byte[] body = HttpJson.MAPPER.writeValueAsBytes(question);
+    Transport.BodyReader<Reply<A>> reader = in -> HttpJson.MAPPER.readValue(in, type);
+    boolean anyKeeperWillDo = LogCall.EXECUTE.equals(call) || LogCall.READ.equals(call);
     Reply<A> reply =
-        peers.call(
-            peer, call.path(), body, call.silence(), in -> HttpJson.MAPPER.readValue(in, type));
+        anyKeeperWillDo && !peers.isLarge()
+            ? peers.callUnlessSilent(peer, call.path(), body, call.silence(), reader)
+            : peers.call(peer, call.path(), body, call.silence(), reader);
     if (reply.refusal() != null) {
       throw new NotServing(reply.kind(), reply.refusal());
     }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Pack;
@@ -55,8 +56,12 @@ final class PackForwarder {
       }
       return Optional.of(
           List.of(
-              peers.post(
-                  peer, PATH, new Offer(parts, oneFile), PackReceipt[].class, LONGEST_CALL)));
+              peers.<PackReceipt[]>callUnlessSilent(
+                  peer,
+                  PATH,
+                  HttpJson.MAPPER.writeValueAsBytes(new Offer(parts, oneFile)),
+                  LONGEST_CALL,
+                  in -> HttpJson.MAPPER.readValue(in, PackReceipt[].class))));
     } catch (IOException e) {
       LOG.debug("{} has not taken a pack: {}", peer.id(), e.getMessage());
       return Optional.empty();

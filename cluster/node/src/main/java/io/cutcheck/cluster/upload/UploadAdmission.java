@@ -38,6 +38,10 @@ public final class UploadAdmission {
   /** Added while an upload may have to wait for protected work. As much as five full-size runs. */
   private static final long PROTECTED_BACKLOG = 1000;
 
+  /** Added while small runs wait: a new leader's line is no longer than others, but much slower. */
+  private static final long A_SECOND_LATE = 16;
+
+  private static final int MOST_SECONDS_LATE = 6;
   private static final int LEADERS_RELUCTANCE_DIVISOR = 4;
 
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(45);
@@ -81,11 +85,14 @@ public final class UploadAdmission {
 
   public long backlog() {
     long cold = warm.getAsBoolean() ? 0 : COLD_BACKLOG;
+    long late =
+        Math.clamp(scheduler.longestSmallWait().toSeconds() - 1, 0, MOST_SECONDS_LATE)
+            * A_SECOND_LATE;
     long leading = peers.leadsEnsemble() ? 1 : 0;
     long blocked =
         scheduler.protectedMemory() > scheduler.memoryBytes() / 3 ? PROTECTED_BACKLOG : 0;
     return takesRuns()
-        ? cold + leading + blocked + forwardingLoad.effectiveBacklog(speed.scale(queued()))
+        ? cold + leading + blocked + late + forwardingLoad.effectiveBacklog(speed.scale(queued()))
         : UploadForwarder.FULL;
   }
 

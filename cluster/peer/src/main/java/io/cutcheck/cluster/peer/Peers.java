@@ -41,7 +41,7 @@ public final class Peers {
   private static final Duration POLL_STRAGGLERS = Duration.ofMillis(300);
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
-  private static final long KNOCK_EVERY_NANOS = 1_000_000_000;
+  private static final long KNOCK_EVERY_NANOS = 400_000_000;
   private static final String KNOCK = "/peer/knock";
   private static final Duration BEAT = Duration.ofMillis(250);
   private static final Duration KNOCK_WHILE_WAITING = Duration.ofSeconds(3);
@@ -50,7 +50,12 @@ public final class Peers {
   /**
    * A node answers a knock without its disk, its scheduler or the catalog, so a busy one does too.
    */
-  private static final Duration SILENT_AFTER = Duration.ofSeconds(2);
+  private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
+
+  /** A cold or starved node shows itself by such an answer, and then has twice as long. */
+  private static final Duration SLOW_KNOCK = Duration.ofMillis(250);
+
+  private static final Duration SLOW_FOR = Duration.ofMinutes(1);
 
   private static final Duration FORMER_MEMBERS_SILENCE = Duration.ofSeconds(1);
   private static final Duration A_ROUTINE_CALL = Duration.ofMillis(20);
@@ -65,6 +70,7 @@ public final class Peers {
   private final long startedAtNanos;
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> slowAtNanos = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Member> formerMembers = new ConcurrentHashMap<>();
@@ -307,15 +313,24 @@ public final class Peers {
   }
 
   private void awaitKnock(Member peer) throws InterruptedException {
+    long start = clock.nanoTime();
+    // In a large cluster most knocks begin with a handshake.
+    boolean slow =
+        isLarge()
+            || !clock.hasElapsed(SLOW_FOR, slowAtNanos.getOrDefault(peer.id(), startedAtNanos));
+    Duration patience = SILENT_AFTER.multipliedBy(slow ? 2 : 1);
     var answered = new CountDownLatch(1);
     tasks.once(
         "a knock",
         () -> {
           call(peer, KNOCK, new byte[0], KNOCK_SILENCE, _ -> null);
           silent.remove(peer.id());
+          if (clock.hasElapsed(SLOW_KNOCK, start)) {
+            slowAtNanos.put(peer.id(), clock.nanoTime());
+          }
           answered.countDown();
         });
-    if (!clock.await(SILENT_AFTER, answered::await) && find(peer.id()).equals(Optional.of(peer))) {
+    if (!clock.await(patience, answered::await) && find(peer.id()).equals(Optional.of(peer))) {
       silent.add(peer.id());
       failedAtNanos.put(peer.id(), clock.nanoTime());
       silenceListeners.forEach(listener -> listener.accept(peer.id()));
@@ -335,7 +350,7 @@ public final class Peers {
   /** For a caller that has another source. It fails as soon as the peer {@link #isSilent}. */
   public <T> T downloadUnlessSilent(Member peer, String path, Transport.BodyReader<T> reader)
       throws IOException {
-    return call(peer, () -> transport.exchange(peer, path, null, DOWNLOAD_SILENCE, reader), true);
+    return callUnlessSilent(peer, path, null, DOWNLOAD_SILENCE, reader);
   }
 
   /**
@@ -376,6 +391,13 @@ public final class Peers {
       Member peer, String path, byte[] body, Duration silence, Transport.BodyReader<T> reader)
       throws IOException {
     return call(peer, () -> transport.exchange(peer, path, body, silence, reader), false);
+  }
+
+  /** The same, for a caller that can turn to another node as soon as this one {@link #isSilent}. */
+  public <T> T callUnlessSilent(
+      Member peer, String path, byte[] body, Duration silence, Transport.BodyReader<T> reader)
+      throws IOException {
+    return call(peer, () -> transport.exchange(peer, path, body, silence, reader), true);
   }
 
   private <T> T call(Member peer, Callable<T> exchange, boolean impatient) throws IOException {
