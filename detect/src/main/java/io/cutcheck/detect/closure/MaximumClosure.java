@@ -221,13 +221,4 @@ public final class MaximumClosure {
     }
     return ceiling;
   }
-
-  String dbg(long bound) {
-    long ev = 0, n = 0;
-    for (Window next = window(0, bound); next != null; next = window(next.lastTick + 1, bound)) {
-      n++;
-      ev += order.timeline().eventsOpenDuring(next.firstTick, next.lastTick);
-    }
-    return "windows " + n + " of " + ev;
-  } // DEBUG
 }
