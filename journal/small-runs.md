@@ -15,7 +15,7 @@ The machine had a load of 35 to 70, so trust the ratios: unchanged code varied b
 | processes' names are coded when needed, or once a run. A table's buckets are estimated from 8 √n rows, where small tables were hashed whole. Small runs use no table of blocks | 1.05 to 1.06 | 1.04 to 1.07 |
 | more of the second row, by hand | 1.04 to 1.06 | 1.01 to 1.02 |
 
-**The bar is missed.** Before the last row, payments was 1.21 to 1.28 times as fast as 2.1, in six blocks.
+**The bar is missed.** With the changes to the passes up to `4f1bdeb0`, six payments runs of new seeds were 1.26 to 1.28 times as fast as in 2.1, and the farm's runs 1.42 to 1.43 times.
 
 `check` also ran a full collection after every 20 small runs. That was 9.6 s of the 76 that 3,000 of the farm's runs took on one core, and it now follows only large runs.
 On a one-core node that had checked 10,000 of them, the next 6,000 cost 10.4 ms each: 4.5 for the questions, 0.9 for reading and 0.1 for the report. Normal forms were 0.003, so nodes do reuse them.
