@@ -38,7 +38,11 @@ public final class EachBindingSolver {
   private static final int STEPS_PER_BINDING = 2_000;
 
   private static final int STEPS_PER_MATCH = 40;
-  private static final int FEW_BINDINGS = 100;
+
+  /**
+   * Up to so many get their bottlenecks as steps, in case the checker's join does not find them.
+   */
+  private static final int FEW_BINDINGS = 4096;
 
   private final Query query;
   private final GraphContext context;
@@ -73,7 +77,7 @@ public final class EachBindingSolver {
     Set<String> methods = new LinkedHashSet<>(List.of(METHOD));
     Decision.Incomplete open = null;
     Set<IntList> unsettled = openBindings();
-    if (removeThoseWithBottlenecks(unsettled)) {
+    if (removeThoseWithBottlenecks(unsettled, proofs)) {
       methods.add("join");
     }
     for (IntList members : unsettled) {
@@ -171,7 +175,7 @@ public final class EachBindingSolver {
    * One more join lists where P is true. Every schedule passes a match if each event that it needs
    * is before each that it excludes.
    */
-  private boolean removeThoseWithBottlenecks(Set<IntList> open) {
+  private boolean removeThoseWithBottlenecks(Set<IntList> open, List<Derivation.OfBinding> proofs) {
     int before = open.size();
     EventOrder order = context.order();
     long pass = Math.max(EngineLimits.LEAST_STEPS_PER_PASS, order.openCount());
@@ -180,9 +184,9 @@ public final class EachBindingSolver {
             .meter()
             .share(
                 Math.min(
-                    context.meter().remaining() / 4,
-                    (EngineLimits.SHORT_JOIN_PASSES + before) * pass));
-    List<IntList> few = before <= FEW_BINDINGS ? List.copyOf(open) : List.of();
+                    context.meter().remaining() / 2,
+                    (EngineLimits.SHORT_JOIN_PASSES + 2L * before) * pass));
+
     Reachability reachability = context.reachability(meter);
     IntArrayList needed = new IntArrayList();
     IntArrayList excluded = new IntArrayList();
@@ -205,24 +209,28 @@ public final class EachBindingSolver {
                                           && GraphContext.isNoLater(
                                               reachability, order.events(), first, last)))) {
             open.remove(members);
+            if (before <= FEW_BINDINGS) {
+              var steps =
+                  new Derivation.Bottleneck(
+                      needed.toIntArray(), excluded.toIntArray(), Derivation.JOIN_AS_WRITTEN);
+              proofs.add(new Derivation.OfBinding(members.toIntArray(), steps));
+            }
           }
         };
     try {
-      if (before <= 1
-          || context
-              .joins()
-              .listBindings(
-                  Filters.added(bindings.clauses(), List.of(bindings.body())),
-                  stateNumbers(),
-                  meter,
-                  settle)) {
-        return open.size() < before;
+      if (before > 1) {
+        context
+            .joins()
+            .listBindings(
+                Filters.added(bindings.clauses(), List.of(bindings.body())),
+                stateNumbers(),
+                meter,
+                settle);
       }
     } catch (OutOfSteps _) {
       // Those that it has not come to are decided one by one.
     }
-    // The checker's join would not end either, and need not run if each binding has its steps.
-    open.addAll(few);
+
     return open.size() < before;
   }
 

@@ -95,6 +95,7 @@ public final class EngineLimits {
   public static final int SPANNED_SUMS = 4;
   public static final int FIRST_TIME_DISJUNCTS = 3;
   public static final int OVERLAP_DISJUNCTS = 512;
+  public static final int OVERLAP_TURNS = 128;
   public static final int FEW_PROCESSES = 8;
 
   // Memory. These count what is built, never the heap, so they are reached alike on every machine.

@@ -29,6 +29,8 @@ import java.util.stream.LongStream;
 public final class EachBindingCheck {
   private static final int STEPS_PER_BINDING = 200;
   private static final int STEPS_PER_ROW = 40;
+  private static final long JOIN_STEPS_PER_BINDING = 100_000;
+  private static final long JOIN_STEPS_PER_EVENT = 10;
 
   private final Tabular.ForEach form;
   private final Expr predicate;
@@ -87,7 +89,22 @@ public final class EachBindingCheck {
     if (derivation.orElse(null) instanceof Derivation.EachBinding each) {
       each.bindings().forEach(it -> steps.put(IntList.of(it.members()), it.steps()));
     }
-    Set<IntList> passed = steps.keySet().containsAll(open.keySet()) ? Set.of() : withBottlenecks();
+    // One join for all is mostly the quickest. It gets a short turn if each has steps to fall back
+    // on.
+    boolean hasSteps =
+        steps.keySet().containsAll(open.keySet())
+            && open.values().stream().limit(1).allMatch(it -> written(it).isPresent());
+    long share = scope.meter().remaining() / 4;
+    Set<IntList> passed =
+        open.size() <= 1 && hasSteps
+            ? Set.of()
+            : withBottlenecks(
+                hasSteps
+                    ? Math.min(
+                        share,
+                        JOIN_STEPS_PER_BINDING * open.size()
+                            + JOIN_STEPS_PER_EVENT * scope.run().events())
+                    : 3 * share);
     return open.entrySet().stream()
         .filter(it -> !passed.contains(it.getKey()))
         .allMatch(
@@ -100,9 +117,9 @@ public final class EachBindingCheck {
    * Some bindings whose predicate is true throughout cuts that every schedule passes: each event
    * that those need is before each that they lack.
    */
-  private Set<IntList> withBottlenecks() {
+  private Set<IntList> withBottlenecks(long mostSteps) {
     Set<IntList> passed = new HashSet<>();
-    CheckScope share = scope.within(scope.meter().remaining() / 4 * 3);
+    CheckScope share = scope.within(mostSteps);
     CheckScope.EventOrdering ordering = share.ordering();
     try {
       if (CheckScope.isJoinable(form.bindings())) {

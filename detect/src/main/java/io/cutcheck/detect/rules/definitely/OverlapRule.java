@@ -61,7 +61,7 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
                   .filter(Conclusion.Unavoidable.class::isInstance);
       if (this == AS_AT_RARE_EVENTS) {
         return goal.firstOf(
-            goal.rareTurns(),
+            goal.rareTurns().stream().limit(EngineLimits.OVERLAP_TURNS).toList(),
             EngineLimits.BOTTLENECK_PASSES,
             event -> attempt.apply(goal.order().cutAt(goal.order().ranks()[event] + 1)));
       }
