@@ -93,7 +93,15 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
   /** Once all other rules have failed, it gets more steps, and no box is too hard. */
   public static Optional<Conclusion> patiently(Formula formula, PlanningContext context) {
     EventOrder order = context.wholeRun();
-    if (order.openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES) {
+    // Bounds say little about a wide sum's exact value, and the search visits cuts far more
+    // quickly.
+    if (order.openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES
+        || Lists.any(
+            FormulaFactory.conjuncts(formula),
+            it ->
+                it instanceof Formula.Compare(Relation relation, _, _)
+                    && relation == Relation.EQUAL
+                    && hasWideSum(it))) {
       return Optional.empty();
     }
     List<Formula> disjuncts = FormulaFactory.disjuncts(formula);
