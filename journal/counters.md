@@ -1,5 +1,7 @@
 # One counter that follows another
 
+The sparse network was later replaced by [a flow along causes](deciding-less.md#counters).
+
 **Problem.** "Gateways never acknowledge more than coordinators have committed" is a sum that is tight all through the run: its
 slack is what happens to be on the wire. The [ceiling](sums.md) lets each process take its best state within a tick, which forgets more
 than that slack. So it reached the bound at 77 to 99% of the ticks, and the windows, which overlap, contracted and solved the whole run

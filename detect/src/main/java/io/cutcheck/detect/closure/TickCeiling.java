@@ -54,14 +54,6 @@ final class TickCeiling {
     return heights[tick];
   }
 
-  int ticksReaching(long bound) {
-    int ticks = 0;
-    for (int tick = 0; tick <= timeline.lastTick(); tick++) {
-      ticks += heights[tick] >= bound ? 1 : 0;
-    }
-    return ticks;
-  }
-
   /** The first tick where the ceiling is highest. */
   int highestTick() {
     int highest = 0;
