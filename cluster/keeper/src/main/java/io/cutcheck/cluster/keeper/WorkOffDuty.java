@@ -12,7 +12,13 @@ import org.slf4j.LoggerFactory;
 final class WorkOffDuty {
   private static final Logger LOG = LoggerFactory.getLogger(WorkOffDuty.class);
   private static final Duration AFTER_BUG = Duration.ofSeconds(10);
-  private static final int STEPS_A_BLOCK = 4;
+
+  /**
+   * A block costs as much as several steps, most of all in a bucket, but commands wait for them.
+   */
+  private static final int STEPS_A_BLOCK = 10;
+
+  private static final Duration TIME_A_BLOCK = Duration.ofMillis(150);
 
   private final Clock clock;
   private boolean mayHaveMore = true;
@@ -34,7 +40,12 @@ final class WorkOffDuty {
       return;
     }
     try {
-      for (int step = 0; step < STEPS_A_BLOCK && WorkOff.isDue(tx); step++) {
+      long start = clock.nanoTime();
+      for (int step = 0;
+          step < STEPS_A_BLOCK
+              && (step == 0 || !clock.hasElapsed(TIME_A_BLOCK, start))
+              && WorkOff.isDue(tx);
+          step++) {
         tx.atomically(new WorkOff()::apply);
         mayHaveMore = tx.bytes() > 0;
       }
