@@ -83,12 +83,12 @@ The first five changes were not timed apart, so each row names the question that
 Zones of two rows were up to 18% faster, and took more memory. Remembering the order of pairs in a law saved 4%. Neither was kept.
 
 **A wrong answer.** A zone map's tree has empty leaves at its right end, which only their times had kept out. Without times, an `any` at the full cut took one for a member, and the engine refuted a true predicate.
-The checker refused that. Neither 26,000 verdicts against brute force nor the full-size suites had shown it: it needs a bucket of over 16 rows. `JoinSolverTest` now has the case.
+The checker refused that. Neither 10,000 verdicts against brute force nor the full-size suites had shown it: it needs a bucket of over 16 rows. `JoinSolverTest` now has the case.
 
 ## Memory
 
 Tollgate's resident size had grown because of when the serial collector looks. It sizes the heap at 1.67 times what is alive at a full collection, and the last of those falls late in the suite, when all indexes are there:
-972 MB were alive, against 926 in `5939ae0c`. Asking it for less free space changed nothing, since the heap then grew on demand. Without the law's addends and the wide clocks,
+972 MB were alive, against 926 in `5939ae0c`. Asking it for less free space saved 1%. Without the law's addends and the wide clocks,
 a one-core `check` has 1,657 MiB against 1,716, and payments 1,153 against 1,257 (one trial each).
 
 ## What is left
