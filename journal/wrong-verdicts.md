@@ -207,6 +207,12 @@ It skipped 2,052 verdicts that were `invalid` and 79 that were `incomplete`. Two
 
 This hunt planted no bugs to test itself. It did not try `unset`, cancelling, the limits of memory, zstd logs that are damaged, or a cluster.
 
+## An empty zone as a member
+
+Dropping a zone map's times at a single cut [let the engine refute a true predicate](deciding-less.md#joins-orders-and-schedules): `ended and any(not any(… for f in events) for e in events)`.
+The checker refused it, so it showed as `failed`; with `--no-certify` it was a false `never_held`. The corpus of `CheckerBugsTest` found it, and `dc0afbcd` mends it. Afterwards the checker refused none of
+16,400 random questions and peaks on runs of up to 300 processes and 14,000 events. Such fuzzing is weak here, though: 220 of those peaks did not find the bug in the faulty build.
+
 ## Still open
 
 - `any(p.view[name(q)] > q.captured_sum for p, q in pairs(…)) and not ended` on a full-size Tollgate run is decided, but the checker runs out of the
