@@ -30,7 +30,7 @@ from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *decks.ARCHIVE, *ceph.DECKS["all"], *ceph.RECOVERY, "many_files_and_loss"})
+EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *decks.ARCHIVE, *ceph.DECKS["all"], *ceph.RECOVERY, "many_files_and_loss", "singles_and_power_loss"})
 
 
 def _history(folder):

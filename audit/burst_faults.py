@@ -5,12 +5,13 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import stored
 from faults import Faults
 from machine import Machine
 from record import now
 
 CLIENTS, CALLS, MOST_RUNS_A_CALL = 4, 3, 160
-REWRITE_SECONDS = 30
+REWRITE_SECONDS, SINGLE_CLIENTS = 30, 32
 
 
 class BurstFaults(Faults):
@@ -54,6 +55,32 @@ class BurstFaults(Faults):
 
     def burst_and_flipped_bits(self, machine: Machine) -> object:
         return self._in_a_burst(machine, self.flipped_bits)
+
+    def singles_and_power_loss(self, machine: Machine) -> str:
+        """Many clients send one node a tiny run each call, so that it packs those that arrive together. It says how many it did."""
+        over = threading.Event()
+        sent: set[str] = set()
+
+        def send(rng: random.Random) -> None:
+            while not over.is_set():
+                upload = self.clients.upload_new(machine.url, rng, self.operator, "peaks")
+                if upload["status"] == 201:
+                    sent.add(upload["run"])
+                else:
+                    over.wait(5)
+
+        with ThreadPoolExecutor(SINGLE_CLIENTS) as pool:
+            senders = [pool.submit(send, random.Random(self.rng.random())) for _ in range(SINGLE_CLIENTS)]
+            try:
+                self._wait(5, 8)
+                self.power_loss_of_all(machine)
+            finally:
+                over.set()
+        for sender in senders:
+            sender.result()
+        packed = set().union(*(it.digests_in(it.data.glob(f"store/runs/{stored.PACK_PREFIX}*/*")) for it in self.lab.machines))
+        tars = self.clients.tars()
+        return f"{sum(not packed.isdisjoint(tars[run]) for run in sent)} of {len(sent)} runs are in packs"
 
     def _among_rewrites(self, machine: Machine, fault: Callable[[Machine], object]) -> None:
         """Packs lose runs one after another for longer than a rewrite is put off, so that some are being rewritten when the fault strikes."""
