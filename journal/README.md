@@ -56,6 +56,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |
 | | [blind-questions](blind-questions.md) | 160 questions about three other systems, written from the contract alone; other spellings |
 | | [cliffs](cliffs.md) | a fuzzer of spellings, two normal forms, and what new questions showed |
+| | [boxes](boxes.md) | halving the cuts for any formula, joins that yield their turn, and a peak by one flow |
 | | [shapes of runs](shapes-of-runs.md) | cliffs that come from fine timestamps and few processes |
 | | [earlier figures](earlier-figures.md) | what 1.0, 2.0 and 2.1 measured, on one machine and on up to 1,000 |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |

@@ -67,6 +67,8 @@ Chains of three and four keyed joins were fast already, in the five that I wrote
 
 ## What is left
 
+[Boxes](boxes.md) took up most of these.
+
 - A cheap conjunct such as `i <= p.commit_index` cuts a range into many parts, and probably each then pays for the aggregate beside it. Trimming the range first is untried.
 - A count over all keys of an `any` over processes goes to the search. A window of 3,000 members costs about 1,600 steps for each event.
 - Tollgate's `q48_group_agrees` is `incomplete` on a buggy run, and the quorum store's `hot_key_crowd` on one of 128 processes. Both were before, in their own spellings.

@@ -31,7 +31,7 @@ row for `q10`, and 9 for the credits, at 220 to 740 ms each.
 one cheap witness, and bisection goes on, so the worst case is still logarithmic. This is `PeakSearch`.
 
 **Have the engine return a greatest witness.** Not built. It would help sums only, each rule would need its own version, and the figures
-below left it nothing to win. A join (`q09`), a pair or a count of inboxes gets its peak from the same 100 lines.
+below left it nothing to win. A join (`q09`), a pair or a count of inboxes gets its peak from the same 100 lines. On runs whose flows are dear it had much to win, and [was built](boxes.md).
 
 Each cell is the peak's time over the threshold's, with the checker's work in both, and all were confirmed in full. "Alone" is `bench/peaks.py`:
 a new process for each, the verdict's own time, medians of three. "Warm" is CPU time in a JVM that has answered both before, as on a node, and

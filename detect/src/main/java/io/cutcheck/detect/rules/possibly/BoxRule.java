@@ -3,10 +3,7 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
-import io.cutcheck.detect.formula.Linearizer;
-import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
-import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -21,7 +18,6 @@ import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Tries each disjunct with the {@link BoxSplitter}, and leaves to the other rules those on which it
@@ -31,11 +27,6 @@ import java.util.stream.Stream;
  */
 public final class BoxRule implements Rule<UnnormalisedGoal> {
   private static final int BOXES_PER_CHANGE = 4;
-
-  /** With no more cases, those that have an exact method are left to it. */
-  private static final int FEW_CASES = 32;
-
-  private static final int CASES_PER_PROCESS = 4;
 
   /** It stops once it has given up on so many more disjuncts than it has refuted. */
   private static final int MOST_MISSES = 8;
@@ -51,7 +42,8 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     int processCount = goal.order().events().processCount();
     int misses = 0;
     for (Formula disjunct : disjuncts) {
-      int passes = misses < MOST_MISSES ? passesFor(disjunct, disjuncts.size(), processCount) : 0;
+      int passes =
+          misses < MOST_MISSES ? CaseShapes.passesFor(disjunct, disjuncts.size(), processCount) : 0;
       if (passes == 0) {
         left.add(disjunct);
         continue;
@@ -93,15 +85,8 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
   /** Once all other rules have failed, it gets more steps, and no box is too hard. */
   public static Optional<Conclusion> patiently(Formula formula, PlanningContext context) {
     EventOrder order = context.wholeRun();
-    // Bounds say little about a wide sum's exact value, and the search visits cuts far more
-    // quickly.
     if (order.openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES
-        || Lists.any(
-            FormulaFactory.conjuncts(formula),
-            it ->
-                it instanceof Formula.Compare(Relation relation, _, _)
-                    && relation == Relation.EQUAL
-                    && hasWideSum(it))) {
+        || CaseShapes.asksForExactSum(formula)) {
       return Optional.empty();
     }
     List<Formula> disjuncts = FormulaFactory.disjuncts(formula);
@@ -128,53 +113,6 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     return refutation instanceof Derivation.Cases it && !(formula instanceof Formula.All)
         ? it.cases()
         : List.of(new Derivation.Case(processes, refutation));
-  }
-
-  private static int passesFor(Formula disjunct, int cases, int processes) {
-    if (disjunct instanceof Formula.Truth || AnyIntervalRule.takes(disjunct)) {
-      return 0;
-    }
-    if (Lists.all(
-            FormulaFactory.conjuncts(disjunct),
-            it -> it instanceof Formula.Compare(_, InFlightSum _, Term.Constant _))
-        && cases <= CASES_PER_PROCESS * processes) {
-      return 0;
-    }
-    if (hasExactMethod(disjunct)) {
-      // A process's own messages bound its inbox more quickly.
-      boolean readsMessages =
-          disjunct instanceof Formula.Compare(_, Term left, Term right)
-              && Stream.of(left, right)
-                  .flatMap(it -> TermFactory.addends(it).stream())
-                  .anyMatch(it -> it.term() instanceof InFlightSum);
-      return cases > (readsMessages ? CASES_PER_PROCESS * processes : FEW_CASES) ? 1 : 0;
-    }
-    // Flows are good at a few wide sums.
-    return cases <= FEW_CASES && hasWideSum(disjunct)
-        ? EngineLimits.BOX_PASSES_ON_WIDE_SUMS
-        : EngineLimits.BOX_PASSES;
-  }
-
-  private static boolean hasWideSum(Formula disjunct) {
-    return Lists.any(
-        FormulaFactory.conjuncts(disjunct),
-        it ->
-            it instanceof Formula.Compare(_, Term left, Term right)
-                && InFlightSum.noneIn(it) == null
-                && InFlightSum.someIn(it) == null
-                && (isOfWideSum(left) || isOfWideSum(right)));
-  }
-
-  private static boolean isOfWideSum(Term term) {
-    return Linearizer.isWideSum(term) || Lists.any(Subformulas.of(term), Linearizer::isWideSum);
-  }
-
-  /** Whether elimination or one flow decides it. */
-  public static boolean hasExactMethod(Formula disjunct) {
-    return FormulaFactory.conjuncts(disjunct).stream().allMatch(Formula.Local.class::isInstance)
-        || disjunct instanceof Formula.Compare(_, Term left, Term right)
-            && Linearizer.isLinearSum(left)
-            && Linearizer.isLinearSum(right);
   }
 
   /** A message that is passed on counts only once, as the bounds on a sum by events can see. */

@@ -16,7 +16,7 @@ import io.cutcheck.detect.plan.SymbolicGoal;
 import io.cutcheck.detect.rules.definitely.DefinitelyGoal;
 import io.cutcheck.detect.rules.join.RelationalFormRule;
 import io.cutcheck.detect.rules.laws.WrittenGoal;
-import io.cutcheck.detect.rules.possibly.BoxRule;
+import io.cutcheck.detect.rules.possibly.CaseShapes;
 import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.UnnormalisedGoal;
 import io.cutcheck.query.Expr;
@@ -132,7 +132,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static boolean suitsJoin(Formula bound, PlanningContext context) {
     List<Formula> hard =
         FormulaFactory.disjuncts(bound).stream()
-            .filter(it -> !(it instanceof Formula.Truth) && !BoxRule.hasExactMethod(it))
+            .filter(it -> !(it instanceof Formula.Truth) && !CaseShapes.hasExactMethod(it))
             .toList();
     return !hard.isEmpty()
         && hard.stream().allMatch(it -> context.processesOf(it).length <= FEW_PROCESSES);
