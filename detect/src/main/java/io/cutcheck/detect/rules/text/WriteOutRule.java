@@ -34,6 +34,9 @@ import java.util.Optional;
 public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static final int FEW_PROCESSES = 6;
 
+  /** With more nested names of processes than this, steps must be left for a join. */
+  private static final int MOST_NAMES = 2;
+
   @Override
   public Optional<Conclusion> apply(SymbolicGoal goal, PlanningContext context) {
     return attempt(false, goal, context);
@@ -42,10 +45,12 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static Optional<Conclusion> attempt(
       boolean joinWaits, SymbolicGoal goal, PlanningContext context) {
     long steps =
-        EngineLimits.WRITE_OUT_STEPS + context.stepsOfPasses(EngineLimits.WRITE_OUT_PASSES);
+        joinWaits || nestedProcessNames(goal.predicate()) > MOST_NAMES
+            ? limitedSteps(context)
+            : Long.MAX_VALUE;
     try {
       // Once the nested context is gone, its memory is free for the schedules and the search.
-      return peak(goal, context, steps)
+      return peak(goal, context)
           .or(() -> decide(joinWaits, goal, context.nested(steps)))
           .map(it -> beforeSearch(goal, context, it));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
@@ -91,7 +96,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   }
 
   /** For a climb on sums, the peak itself. */
-  private static Optional<Conclusion> peak(SymbolicGoal goal, PlanningContext context, long steps) {
+  private static Optional<Conclusion> peak(SymbolicGoal goal, PlanningContext context) {
     if (!goal.climbs()
         || !(goal.written() instanceof Expr.Comparison(Relation relation, Expr value, _, _))
         || value
@@ -107,7 +112,8 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
           new Binder(context.trace(), context.indexes())
               .bindTerm(NormalForm.of(value), forQuickBinding(context).formulas());
       int sign = relation == Relation.GREATER ? 1 : -1;
-      return Optional.of(context.nested(steps).solve(new PeakGoal(goal.order(), term, sign)))
+      return Optional.of(
+              context.nested(limitedSteps(context)).solve(new PeakGoal(goal.order(), term, sign)))
           .filter(it -> !(it instanceof Conclusion.TooLarge));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Optional.empty();
@@ -140,6 +146,10 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static Conclusion decide(SymbolicGoal goal, Formula bound, PlanningContext context) {
     context.meter().allowOnly(stepsWorthPlanning(goal.order(), bound));
+    if (goal.modality() == Modality.POSSIBLY
+        && goal.order().openCount() >= EngineLimits.LEAST_EVENTS_FOR_BOXES) {
+      context.meter().allowOnly(limitedSteps(context)); // the rest is for the boxes' second turn
+    }
     try {
       return context.solve(
           new WrittenGoal(
@@ -170,5 +180,22 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   static Formula bind(SymbolicGoal goal, PlanningContext context) {
     return new Binder(context.trace(), context.indexes())
         .bind(goal.predicate(), context.formulas());
+  }
+
+  private static int nestedProcessNames(Expr expr) {
+    int names = expr.children().stream().mapToInt(it -> nestedProcessNames(it)).max().orElse(0);
+    if (expr instanceof Expr.Aggregate aggregate) {
+      for (Expr.Clause clause : aggregate.clauses()) {
+        Expr.Domain domain = clause.domain();
+        if (domain instanceof Expr.Domain.Processes || domain instanceof Expr.Domain.ProcessPairs) {
+          names += domain.names().size();
+        }
+      }
+    }
+    return names;
+  }
+
+  private static long limitedSteps(PlanningContext context) {
+    return EngineLimits.WRITE_OUT_STEPS + context.stepsOfPasses(EngineLimits.WRITE_OUT_PASSES);
   }
 }
