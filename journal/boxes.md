@@ -54,8 +54,6 @@ The last was a cliff in the order of two conjuncts. Only the fuzzer of spellings
 Before any change I wrote 25 questions about a third system, a chunk store, and did not look at their times. Seven were cancelled after 12 s. With the first version of boxes, joins and peaks, three were.
 Of 45 later ones about the queue and the fulfilment system, eight were `incomplete` or cancelled after 10 s. Several rows above came from those two sets, so **expect about one in six such questions still to be slow**. They were written to be hard.
 
-FINAL
-
 ## What could go
 
 Each of 17 rules was switched off in turn, on the questions of the guard's suites that it answers.
