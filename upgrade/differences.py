@@ -21,6 +21,8 @@ MEANT = [
     (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),
     # Its expired run is one of its runs for every suite, and not only in one digest.
     ("5939ae0c", r"/batches/aged/checks/", r"/body/(runs|unchecked|doubtful|notices)"),
+    # A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
+    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", r"/body/(runs|doubtful|notices)$"),
     # Only a line's nights make a failure old, and there are none yet.
     (ALL, r"/digest$", r"/body/since$|/body/issues$|/nights"),
     (ALL, r"/tuesday/checks/nightly.*/digest$", r"/body/issues/"),
