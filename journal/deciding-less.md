@@ -89,7 +89,7 @@ The checker refused that. Neither 10,000 verdicts against brute force nor the fu
 
 Tollgate's resident size had grown because of when the serial collector looks. It sizes the heap at 1.67 times what is alive at a full collection, and the last of those falls late in the suite, when all indexes are there:
 972 MB were alive, against 926 in `5939ae0c`. Asking it for less free space saved 1%. Without the law's addends and the wide clocks,
-a one-core `check` has 1,657 MiB against 1,716, and payments 1,153 against 1,257 (one trial each).
+a one-core `check` has 1,657, 1,649 and 1,651 MiB against 1,716, 1,762 and 1,716, and one of payments 1,153 and 1,193 against 1,257 and 1,293.
 
 ## What is left
 
