@@ -187,7 +187,9 @@ final class NearMisses {
       addClaim(target, new Outcome.Avoidable("forged", given), Proof.UNAIDED, false);
       return;
     }
-    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length))) {
+    // The engine offers boxes only for runs far longer than these.
+    Proof boxes = Proof.of(new Derivation.Boxes(Derivation.BOUNDS));
+    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length), boxes)) {
       addClaim(target, new Outcome.NeverHeld("forged", ""), proof, false);
     }
     cut[random.nextInt(cut.length)] += random.nextBoolean() ? 1 : -1;

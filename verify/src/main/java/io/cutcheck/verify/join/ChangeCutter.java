@@ -19,6 +19,7 @@ final class ChangeCutter {
   private static final int MOST_CREDIT = 1024;
 
   private static final int CUTS_A_CREDIT = 128;
+  private static final int FIRST_GOODWILL = 8192;
 
   private record Blade(ReadEvaluator read, Sink splitter) {}
 
@@ -28,7 +29,7 @@ final class ChangeCutter {
   private long cutsLeft;
 
   /** Pieces add to it, and cases that stay open take more away. Below 0, it cuts no more. */
-  private long goodwill = 8 * MOST_CREDIT;
+  private long goodwill = FIRST_GOODWILL;
 
   /** The pieces go to the sink. */
   ChangeCutter(Supplier<List<Read>> reads, EvaluatorCompiler compiler, Sink pieces) {
