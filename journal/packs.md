@@ -12,7 +12,7 @@ These were weighed on paper.
 | --- | --- | --- |
 | what is a group | all of an upload's way: one permit, one thread, one offer to a peer | joining only at the store leaves a permit, a thread and a round of bids for each run, and the scheduler's work grows with its permits |
 | the unusual run | a group only ever acknowledges. What is rejected, in conflict or larger than it looked goes on alone, as a large run does | a second place that rejects would have to agree with the first, also about other nodes' limits |
-| a `PUT`'s tar | stays a whole file, though it is validated in a group | in a pack it would be cheaper. But the contract's check of promises counts copies by a file's hash, as an operator may |
+| a `PUT`'s tar | stays a whole file, though it is validated in a group; [later](#single-uploads-again) not in a burst | in a pack it would be cheaper. But the contract's check of promises counts copies by a file's hash, as an operator may |
 | a pack's form | the parts end to end. The catalog knows where they lie | an index in every file stores that twice. A pack that replaces another does need one, as told below |
 | a deleted part | every pack with one is written again, 20 s later | waiting until half is dead writes less, but bounds nothing: one pin would keep its neighbours' logs for good. A pack has only 4 MiB |
 | `RUN@BATCH` | the cluster chooses, in the read that an upload needs anyway | `submit` asked twice for each run, and knew nothing of expired members |
@@ -72,11 +72,32 @@ A wrong guess: that a handed-over job starts within 10 s. In a burst it did not,
 | a `PUT` 2.5 times as cheap | **missed** at 1.7 times on new nodes. Warm ones come to about 2, against the last minute of 5939ae0c's run |
 | deleting 100,000 in 30 s | **missed** at 42 s, just after one keeper's restart. Uploads went on. A run is about a dozen rows, two scans, and two new rows that note its absence |
 | repair bound by bytes | in part: 590 runs or 20 MB a second with the node's start, where 5939ae0c had 97 runs. That was while reports were packed for only 250 ms. Runs that were `PUT` are still repaired one by one |
-| 6 million stored | **not shown on a cluster**, for want of disk; see below |
+| 6 million stored | **not shown on a cluster**, for want of disk; see below, and [later](six-million.md) |
 | a bucket with 30 ms added | not measured |
 
 `RowsBenchmark` filled one keeper's RocksDB with 6 million runs through `Upload` and `Publish`, on one core, with no log or archive. They took 3.5 GB, and the process 0.7 GiB at most.
 A run cost it 0.13 to 0.15 ms of CPU up to 400,000, about 0.2 at a million, and 0.3 at 6 million; one batch cost 0.77. That is twice as much, but only 1% more of what a run costs in all.
 The rows opened in 45 ms after a clean close. Deleting a batch of 100,000 among them took 43 s.
 
-The count of a listing by batch comes from the batch's row. One by tag, prefix or pin still walks all matches.
+The count of a listing by batch comes from the batch's row. One by tag or prefix [no longer walks](six-million.md#counting) all matches.
+
+## Single uploads, again
+
+With 64 clients, 10,490 `PUT`s made 4,600 blocks and 12,650 calls for a barrier. The engine and the reading were 31% of the CPU, the compiler 9%, and no other part over 6%.
+
+| change | why |
+| --- | --- |
+| a group shares a pack if four of its runs are for one batch | a batch's runs go together, so the pack is seldom written again. Other tars stay whole files, which can be found by their hash. The contract's check counts copies so, but only of runs that come without a batch or two at a time |
+| a free name needs no barrier if the node has heard of the call's position, nor does a wait after its call's first read | they were two of a run's four |
+| after a shared barrier the next waits 20 ms; after a crowded group the next lingers | with the above, 0.63 calls for a barrier a run, from 1.0. **The lingering gained nothing that I could measure**, and went again: both ways had 3,000 blocks for 8,000 runs, since 64 clients are spread over six queues |
+
+| ms of the nodes' CPU a run, one run each | the first 8,000 | the next 8,000 |
+| --- | --- | --- |
+| before | 65 | 42 |
+| with these | 62 | 34 |
+| also with the engine's lower [fixed costs](fixed-costs.md), and other changes of that hour | 49 | 26 |
+
+## On a bucket
+
+With MinIO behind a link that adds 30 ms (`--bucket 30`), 15,000 runs through `submit` took 124 s and 23.1 ms each, against 129 s and 24.6 ms on disks. By then six or more reports of one pack came from one get;
+a get for each, which I took for the worst gap from reading the code, was never measured. Deleting them took 6.6 s, with four steps to a block. A report that is asked for by itself still costs a get.

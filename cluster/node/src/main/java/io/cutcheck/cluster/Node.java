@@ -175,6 +175,7 @@ public final class Node implements AutoCloseable {
         catalog, store::bytes, version -> services.jobs().suites().suite(version).orElseThrow());
     own(services.start(tasks));
     persist(this::requireOwnAddress);
+    readiness.block("this node is still catching up");
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();

@@ -14,18 +14,13 @@ import java.util.function.BooleanSupplier;
 /**
  * Lets callers that come together share one piece of work, as a database's transactions share a
  * sync. A group starts when it is full, when its first member has waited long enough, or as soon as
- * no other group is under way and no more members are expected. They are for a moment after a
- * crowded group. So a lone caller does not wait at all.
+ * no other group is under way and no more members are expected. So a lone caller does not wait at
+ * all.
  *
  * <p>Every member is a thread that waits, which bounds them.
  */
 public final class GroupCommit<M, R> {
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
-
-  /** A group lingers so long for each further member of the last one: about what one costs. */
-  private static final Duration LINGER_A_MEMBER = Duration.ofMillis(20);
-
-  private static final int MOST_LINGERED_FOR = 10;
 
   /** Returns a result for each member, in their order. It must end in bounded time. */
   public interface Work<M, R> {
@@ -48,7 +43,6 @@ public final class GroupCommit<M, R> {
   private final Work<M, R> work;
   private final Map<Object, Group> open = new LinkedHashMap<>();
   private int underWay;
-  private volatile Duration linger = Duration.ZERO;
 
   public GroupCommit(
       BackgroundTasks tasks, Size size, BooleanSupplier expectsMore, Work<M, R> work) {
@@ -96,10 +90,7 @@ public final class GroupCommit<M, R> {
     Clock clock = tasks.clock();
     long start = clock.nanoTime();
     while (!begin(
-        kind,
-        group,
-        clock.hasElapsed(size.longestWait, start),
-        expectsMore.getAsBoolean() || !clock.hasElapsed(linger, start))) {
+        kind, group, clock.hasElapsed(size.longestWait, start), expectsMore.getAsBoolean())) {
       clock.await(LOOK_EVERY, group.mayStart::tryAcquire);
     }
     try {
@@ -115,7 +106,6 @@ public final class GroupCommit<M, R> {
     }
     open.remove(kind, group);
     underWay++;
-    linger = LINGER_A_MEMBER.multipliedBy(Math.min(group.members.size() - 1, MOST_LINGERED_FOR));
     return true;
   }
 
