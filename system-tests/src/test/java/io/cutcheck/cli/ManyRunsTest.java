@@ -148,6 +148,9 @@ class ManyRunsTest {
     }
 
     assertThat(filesWith(night.toString())).isBetween(2L, 2L * 63);
+    for (int seed = 0; seed < 64; seed++) {
+      assertThat(filesWith(night.resolve("crowd-" + seed) + "\"")).isGreaterThanOrEqualTo(2);
+    }
   }
 
   @Test
