@@ -33,6 +33,7 @@ public final class BackgroundTasks implements AutoCloseable {
 
   private final Clock clock;
   private final ExecutorService threads;
+  private final ThreadFactory nativeThreads;
   private final RandomGenerator random;
 
   /** With real time and real threads. */
@@ -40,10 +41,17 @@ public final class BackgroundTasks implements AutoCloseable {
     this(
         Clock.SYSTEM,
         Thread.ofVirtual().uncaughtExceptionHandler(Vitals::uncaught).factory(),
+        Thread.ofPlatform().daemon().name("native").factory(),
         new Random());
   }
 
   public BackgroundTasks(Clock clock, ThreadFactory threads, RandomGenerator random) {
+    this(clock, threads, threads, random);
+  }
+
+  private BackgroundTasks(
+      Clock clock, ThreadFactory threads, ThreadFactory nativeThreads, RandomGenerator random) {
+    this.nativeThreads = nativeThreads;
     this.clock = clock;
     this.threads = Executors.newThreadPerTaskExecutor(threads);
     this.random = random;
@@ -51,6 +59,11 @@ public final class BackgroundTasks implements AutoCloseable {
 
   public Clock clock() {
     return clock;
+  }
+
+  /** For a long call into a library, during which a virtual thread would keep its carrier. */
+  public ThreadFactory nativeThreads() {
+    return nativeThreads;
   }
 
   /** Safe for many threads, and not for secrets. */

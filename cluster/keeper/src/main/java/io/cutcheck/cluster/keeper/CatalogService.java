@@ -128,7 +128,7 @@ public final class CatalogService implements AutoCloseable {
     var around =
         new Surroundings(
             timeout -> ZooKeeperSession.open(coordination::newSession, timeout, tasks.clock()),
-            new RocksStore(data.resolve("rows")),
+            new RocksStore(data.resolve("rows"), tasks.nativeThreads()),
             archive,
             coordination.options().externalEnsemble(),
             coordination.options().sessionTimeout());

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -38,17 +39,17 @@ final class RocksDatabase implements RowDatabase {
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean discarded;
 
-  private RocksDatabase(Path folder, Options options, RocksDB db) {
+  private RocksDatabase(Path folder, Options options, RocksDB db, ThreadFactory threads) {
     this.folder = folder;
     this.options = options;
     this.db = db;
-    compactor = new TombstoneCompactor(db);
+    compactor = new TombstoneCompactor(db, threads);
   }
 
-  static RocksDatabase open(Path folder, boolean create) throws Unavailable {
+  static RocksDatabase open(Path folder, boolean create, ThreadFactory threads) throws Unavailable {
     Options options = RocksTuning.options().setCreateIfMissing(create);
     try {
-      return new RocksDatabase(folder, options, RocksDB.open(options, folder.toString()));
+      return new RocksDatabase(folder, options, RocksDB.open(options, folder.toString()), threads);
     } catch (RocksDBException e) {
       options.close();
       throw fullDiskOrElseDamage(folder, e);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
@@ -19,9 +20,11 @@ final class RocksStore implements RowStore {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
 
   private final Path folder;
+  private final ThreadFactory threads;
   private final AtomicLong highest = new AtomicLong();
 
-  RocksStore(Path folder) {
+  RocksStore(Path folder, ThreadFactory threads) {
+    this.threads = threads;
     this.folder = folder;
   }
 
@@ -32,7 +35,7 @@ final class RocksStore implements RowStore {
     for (long number : numbers().reversed()) {
       Path database = folder.resolve(Long.toString(number));
       try {
-        found.add(RocksDatabase.open(database, false));
+        found.add(RocksDatabase.open(database, false, threads));
       } catch (DamagedRows e) {
         LOG.warn("the rows in {} are thrown away, and fetched again: {}", database, e.getMessage());
         RocksDatabase.delete(database);
@@ -50,7 +53,7 @@ final class RocksStore implements RowStore {
     long used = numbers().stream().max(Long::compare).orElse(0L);
     Path database = folder.resolve(Long.toString(highest.updateAndGet(n -> Math.max(n, used) + 1)));
     try {
-      return RocksDatabase.open(database, true);
+      return RocksDatabase.open(database, true, threads);
     } catch (DamagedRows | IOException e) {
       RocksDatabase.delete(database);
       throw new Unavailable(e.getMessage(), e);

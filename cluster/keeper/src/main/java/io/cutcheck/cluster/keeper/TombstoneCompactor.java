@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.catalog.Key;
 import java.time.Duration;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
@@ -24,16 +25,19 @@ final class TombstoneCompactor {
   private static final Duration REST = Duration.ofSeconds(20);
 
   private final RocksDB db;
+  private final ThreadFactory threads;
   private Thread worker;
 
-  TombstoneCompactor(RocksDB db) {
+  TombstoneCompactor(RocksDB db, ThreadFactory threads) {
+    this.threads = threads;
     this.db = db;
   }
 
   /** Returns at once. While it is busy or resting it does nothing: a later scan will ask again. */
   synchronized void request(Key from, Key to) {
     if (worker == null || !worker.isAlive()) {
-      worker = Thread.ofPlatform().daemon().name("compactor").start(() -> compact(from, to));
+      worker = threads.newThread(() -> compact(from, to));
+      worker.start();
     }
   }
 

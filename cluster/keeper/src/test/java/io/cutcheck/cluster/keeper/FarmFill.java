@@ -55,7 +55,7 @@ final class FarmFill {
 
   private FarmFill(Path cluster) throws IOException {
     this.cluster = cluster;
-    rows = new RocksStore(cluster.resolve("n0/rows")).recover().getFirst();
+    rows = new RocksStore(cluster.resolve("n0/rows"), Thread::new).recover().getFirst();
     try (RowDatabase.View view = rows.view()) {
       position = ReplayedRows.positionOf(view).orElseThrow().position();
     }

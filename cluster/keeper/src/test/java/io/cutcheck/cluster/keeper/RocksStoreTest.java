@@ -43,7 +43,7 @@ class RocksStoreTest {
 
   @Test
   void itAgreesWithASortedMapAndOpensAgain() throws Exception {
-    RowDatabase database = new RocksStore(folder).create();
+    RowDatabase database = new RocksStore(folder, Thread::new).create();
     var model = new MemoryRows();
     for (int round = 0; round < 200; round++) {
       List<Row> changes = changes(30);
@@ -61,7 +61,7 @@ class RocksStoreTest {
       }
     }
     database.close();
-    RowDatabase again = new RocksStore(folder).recover().getFirst();
+    RowDatabase again = new RocksStore(folder, Thread::new).recover().getFirst();
     try (RowDatabase.View view = again.view()) {
       assertThat(all(view)).isNotEmpty().isEqualTo(all(model));
     }
@@ -73,7 +73,7 @@ class RocksStoreTest {
     int gap = 2 * TombstoneCompactor.MANY;
     List<Key> keys = IntStream.range(0, 4 * gap).mapToObj(it -> Key.EMPTY.with("t", it)).toList();
     List<Key> kept = List.of(keys.get(gap), keys.get(gap + 1), keys.get(3 * gap));
-    RowDatabase database = new RocksStore(folder).create();
+    RowDatabase database = new RocksStore(folder, Thread::new).create();
     database.write(keys.stream().map(key -> new Row(key, new byte[1])).toList());
     database.write(
         keys.stream().filter(key -> !kept.contains(key)).map(key -> new Row(key, null)).toList());
@@ -85,7 +85,7 @@ class RocksStoreTest {
     }
     database.close();
 
-    RowDatabase again = new RocksStore(folder).recover().getFirst();
+    RowDatabase again = new RocksStore(folder, Thread::new).recover().getFirst();
     try (RowDatabase.View view = again.view()) {
       assertThat(view.scan(Key.EMPTY, Key.EMPTY.end(), 9)).map(Row::key).isEqualTo(kept);
     }
@@ -94,7 +94,7 @@ class RocksStoreTest {
 
   @Test
   void aViewOutlastsLaterWritesAndItsDatabase() throws Exception {
-    var store = new RocksStore(folder);
+    var store = new RocksStore(folder, Thread::new);
     RowDatabase database = store.create();
     database.write(changes(100));
     try (RowDatabase.View view = database.view()) {
@@ -111,7 +111,7 @@ class RocksStoreTest {
   void noDamagedByteGivesAWrongRow() throws Exception {
     int noticed = 0;
     for (int round = 0; round < 40; round++) {
-      var store = new RocksStore(folder.resolve("store" + round));
+      var store = new RocksStore(folder.resolve("store" + round), Thread::new);
       RowDatabase database = store.create();
       var model = new MemoryRows();
       List<Row> changes = changes(300);
