@@ -26,6 +26,7 @@ class Clients:
         self.corpus, self._strict = api.corpus, strict
         self.acknowledged, self._deleted, self._versions = [], [], []
         self._packed = []  # Apart from the others, so that a burst does not crowd those out of the clients' choices.
+        self.thinned = set()  # Their packs lose a run, and are then written again, to any nodes.
         self._tars = collections.defaultdict(dict)
         self._numbers = itertools.count()
         self._stopping = threading.Event()
@@ -154,6 +155,7 @@ class Clients:
         doomed = self._fresh_runs(rng, rng.randint(1, 2), "peaks", "doomed")
         mixed = [*doomed.items(), *self._fresh_runs(rng, rng.choice([1, 2, 4]), "peaks").items()]
         rng.shuffle(mixed)
+        self.thinned.update(dict(mixed))
         for run, entry in self._upload_many(self._any(rng), rng, dict(mixed), self._suites(mixed[0][1])[0], f"of-{mixed[0][0]}").items():
             if run in doomed:
                 self._retry(lambda url, run=run: self.api.delete(url, run), rng)

@@ -36,7 +36,8 @@ class NetworkFaults(Faults):
         self.restore("before links broke")
         tars = self.clients.tars()
         copies = self.lab.copies(tars)
-        listed = self._replicas(random.sample(sorted(tars), min(len(tars), SURVEYED_RUNS)))
+        lasting = sorted(tars.keys() - self.clients.thinned)
+        listed = self._replicas(random.sample(lasting, min(len(lasting), SURVEYED_RUNS)))
         settled = {run: replicas for run, replicas in listed.items() if len(replicas) == 3 and replicas <= copies[run]}
         detail, unable_to_call = self._break_links(machine)
         replaceable = {machine.name} if unable_to_call >= 2 else set()
