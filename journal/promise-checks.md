@@ -526,3 +526,31 @@ The 25 reproductions about jobs ran once at `b8dd96e2`, two at a time on five co
 The late copies of seed 81512 are mended: small files with the same replicas now share each call and command of their repair. Five idle nodes held 15,000 runs that had come singly.
 One was killed, and its 8,973 files were back after 19 s, of which 14 are its session and `--repair-after`. That took 132 commands. Each file still has a sync of its own, and their folders share one commit.
 The first version sent a whole group to one newcomer. `SpreadTest` and `RepairShareTest` failed: a run's report parted from its logs, and one node got too much. Now each file goes where it would have gone alone.
+
+## On a bucket, at full size, and with teams
+
+Somebody who wrote none of the product made these, one at a time on eight cores of a shared machine. The commit is the program's.
+*Lean* means that the attacks and the endless work, which follow the faults, were left out to save seven minutes.
+
+| commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- |
+| `b8dd96e2` | `run --ceph --deck all --recovery --seed 91801` | 20 to 94 | 110,791, 50 | the first and third decks and the attacks were judged, and none was broken. **No pass** for the recovery deck: it was stopped for time after four of its seven faults, with nothing broken. Reading back after its first rebuild had taken ten minutes |
+| `828bb427` | `check --seed 930501` | 64 to 81 | 10,992, 16 | none broken. It is the seed that had failed, after the fix. One node got a `SIGHUP` from an unknown sender, and was restarted |
+| `828bb427` | `run --short --teams --nodes 4 --pace 3 --seed 91802`, with the archive's eight faults | 29 to 81 | 20,656, 8 | **35 of 36**, by a new rule's mistake: the audit's operator had repeated a deletion, and the trail rightly named its token |
+| `828bb427` | `large --seed 91803 --also` three full-size payments runs | 29 to 72 | 117 runs, 7 | **failed** in the eighth fault, by its set-up: runs of 72 MB filled four of the five disks. It now makes room during a fault too |
+| `c4a178ba` | the same | 36 to 70 | 145 runs, 7 | **broken**: 120 s after a machine was lost, one of 25 runs lacked its third copy |
+| `c4a178ba` | `run --seed 91804 --kinds many_files_and_loss drained_nodes_destroyed damaged_uploads all_disks_full --expiry`, lean | 35 to 63 | 60,852, 10 | 37 of 37. With 8,264 runs, three copies were back 35 s after a loss. All 12,097 names expired and left the disks |
+| `b083bf56` | `run --deck bursts --teams --seed 91805`, lean | 26 to 49 | 48,266, 11 | 35 of 35 |
+| `b083bf56` | that `large` again, after the fix | 25 to 74 | 250 runs, 13 | none broken, with a keeper, the leader and all nodes killed. The copies were back after 54 s. From upload to last verdict: median 10 s, longest 80 s |
+| `ea68158d` | `run --seed 91806 --kinds singles_and_power_loss --faults 3 --pace 3`, lean, with the short form's runs | 54 to 65 | 5,408, 3 | 28 of 28. Of 1,229 single uploads 1,223 were in packs, and each that was acknowledged before a cut had two copies after it |
+| `ea68158d` | `run --deck second --seed 81504`, lean | 22 to 64 | 27,753, 17 | **34 of 35**, by the audit's mistake, below. The rule that this seed had broken was kept |
+| `c4a178ba` | the 19 reproductions about acknowledged data, [carried over](retired-reproductions.md#second-review) as before | | | 17 kept. `read-mixes-two-runs` can't set up, and one has no script |
+| `b8dd96e2` | the other 19 reproductions about recovery | | | 16 kept. The two edited backups can't set up, and `restored-store-never-binds` exits with 1, [as before](retired-reproductions.md#recovery) |
+
+The late copy came from repair's share. One node had a copy of most of the lost runs, and what it sent and what it received drew on the same 6 MiB a second. The other three had their copies after about 50 s.
+`a528daea` lets the sources take turns, and doubles the default share. So P77 now names 12 MiB.
+
+In the second deck one of 200 runs left a healthy replica while links were broken. It had not been evicted. Its two neighbours had been deleted, and the pack that was written 23 s later, with just it and one more run, went to other nodes.
+The survey now takes its 200 from runs whose packs lose nothing. That form has not been run.
+
+Not run: seed 81512 again, whose late copies 91804 stands in for; the second deck and the bursts on a bucket; `catalog_restored`, `bucket_taken` and `damaged_uploads` there; the archive's deck in the long form; and the races.

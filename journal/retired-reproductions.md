@@ -176,3 +176,5 @@ Model-reviewed too, by somebody who wrote none of these changes.
 | `PlainCatalog`, `OrdersTest`, `TreeImportTest`, `DeletedBatchTest`, `StoredGatesTest`, `LinesTest`, for pinned remains and readers' gates | they follow the new rules, and compare as much or more |
 | the audit and `NamedTokensTest` let a read token send a gate | **weaker**, since its refusal had shown that it changes nothing. The audit now requires that such a gate gives its batch no line |
 | `VerdictPublisherTest`'s lost witness | stricter about final verdicts. But such a `held` has no witness, which is now [a stated limit](../docs/promises.md#what-is-not-promised) |
+| `SimulatedNight`'s rate of repair | it follows the default, with the same limits on waits |
+| the upgrade's meant differences, for a deleted batch's pinned run | narrow: one version, one batch and three keys. But it takes any new value, and so would not notice if that run counted again. `TreeImportTest` asserts that it is no member |
