@@ -213,6 +213,53 @@ Dropping a zone map's times at a single cut [let the engine refute a true predic
 The checker refused it, so it showed as `failed`; with `--no-certify` it was a false `never_held`. The corpus of `CheckerBugsTest` found it, and `dc0afbcd` mends it. Afterwards the checker refused none of
 16,400 random questions and peaks on runs of up to 300 processes and 14,000 events. Such fuzzing is weak here, though: 220 of those peaks did not find the bug in the faulty build.
 
+## A sixth hunt: boxes, flows along causes, running totals and skipped tests
+
+Someone who had written none of it had 50 minutes, while it was still changing. Most of the changes since b8dd96e2 were read, but not
+the zone maps or the checker's table builders. **The hunt found no new wrong verdict, lost warning or confirmed false claim.**
+
+Most of the new paths are taken only on large runs. So a copy of the engine and the checker had about 170 thresholds turned into variables.
+For each run a random share of them fell to 2 or 3, boxes were mostly allowed, and half of the time the joins were left out. The runs were narrow,
+with up to 25 processes and 500 events. They had laws that are kept or broken once, lost and duplicated messages, messages to self, and
+timestamps scaled by 10^-22 to 10^15, a third of them with a skew. From the third row on, values reached the ends of 64 bits. Brute force gave
+each expression's value at every cut, and both modalities were asked on both sides of the exact edge. False claims got their neighbour's proof, or
+a bare `boxes`, `induction` or `join`. One question in eight was asked again of a fresh `Checker`, and had to give the same bytes.
+
+| engine of | minutes of one core | verdicts | false claims | differed |
+| --- | --- | --- | --- | --- |
+| f2d6d482 | 7 | 73,103 | 130,673 | 0 |
+| b083bf56 | 9 | 85,895 | 153,919 | 0 |
+| e57032ef | 5 | 29,053 | 53,303 | 0 |
+| 0ccc7323, graphs and operations only | 1 | 8,430 questions | | 0 |
+| 51d9fcbd | 9 | 42,432, of which 5,974 had a leading `for` | 68,645 | 0 |
+| 8fc28224 | 2 | 8,176 | 14,423 | 0 |
+
+**The first two rows missed a real bug.** At a single cut, an aggregate took an empty zone for a member, and the engine refuted a true predicate,
+which the checker refused. It was found elsewhere, and mended in dc0afbcd. A coverage tool had shown the changed lines of the zone maps as reached, but the
+grammar hardly had `ended and` with one aggregate inside another, joined by an inequality. With those it caught the bug in 5 of 28 runs
+of b083bf56, and the later rows have them. Lines that are reached say little about a join.
+
+| compared | engine of | agreed | differed |
+| --- | --- | --- | --- |
+| statuses, peaks and warnings with 5939ae0c, on 11,000 to 70,000 events: mutated suites, and thresholds and filters at a peak | e57032ef | 2,380, of which 272 had warnings | 0 |
+| the same, on up to 200,000 events | 51d9fcbd | 1,912, of which 208 had warnings | 0 |
+| `oracle.py fuzz --extended`, from seeds 7720000, 7750000 and 7760000 | f2d6d482, 51d9fcbd, 8fc28224 | 20,000, 20,000 and 12,000 | 0 |
+| `midsize.py`, 30, 12 and 4 runs from seeds 7710000, 7740000 and 7770000 | the same three | 8,257, 2,734 and 712 | 0 |
+
+5939ae0c left another 191 questions open, with no budget and 2.5 s for each. `midsize.py` also compares a shuffled suite on four threads.
+
+An arc of a flow may now join any two events, and only random proofs forged one. `ArcCheckTest` compares every pair with brute force.
+
+Wrong guesses: both joins stopped asking that a cut has the messages of a leading `for`, and a rewrite might still have assumed so; no question showed one.
+Several fields are packed into one key if their widths, as doubles, allow it; those can't cancel, since each range has 0.
+
+What this hunt did not show:
+
+- `oracle.py fuzz --graphs` gave no result. It stops with a `KeyError` of its own when `witness.key` is a tuple. And 5939ae0c has no graphs, so on
+  large runs only the checker judged them.
+- Four small runs were dropped after 20 s, without finding out whether the engine or brute force was slow.
+- It did not aim at `unset`, cancelling or the limits of memory.
+
 ## Still open
 
 - `any(p.view[name(q)] > q.captured_sum for p, q in pairs(…)) and not ended` on a full-size Tollgate run is decided, but the checker runs out of the
