@@ -9,10 +9,10 @@ import io.cutcheck.query.Status;
 
 /**
  * Loads three real keepers, each on one core and with TLS, as a large cluster would. All other
- * nodes are {@link LightNode}s in this process. It needs Linux, five cores and 10 GB.
+ * nodes are {@link LightNode}s in this process. It needs Linux, seven cores and 10 GB.
  *
  * <pre>
- * taskset -c 3,4 java -Xmx5g -cp "$JAR" bench/Thousand.java ./cutcheck 0,1,2 FOLDER /dev/shm/FOLDER 1000 STEP...
+ * taskset -c 3-6 java -Xmx5g -cp "$JAR" bench/Thousand.java ./cutcheck 0,1,2 FOLDER /dev/shm/FOLDER 1000 STEP...
  * </pre>
  *
  * The keepers' data goes into the first folder, and that of the others into the second. A STEP is

@@ -69,3 +69,28 @@ These are seconds a run, of the checking thread and of all others:
 | the serial collector | 8.2 + 4.4 | 5.2 + 0.5 | 5.6 + 0.4 | 5.7 + 0.3 |
 
 Once warm, compiler and collector are 4% together, and the differences are within the noise.
+
+## The second round
+
+The full load is now measured again before each fault, and the best so far counts. The client has a core of its own. Each figure is again one run.
+
+| seconds added, at 8 to 11 runs a second | no keeper | a follower | the catalog's leader | ZooKeeper's leader |
+| --- | --- | --- | --- | --- |
+| before | 4.0 | 4.0 | **5.9** | **5.1** |
+| a second of silence, where a mistake is cheap | 0.9 | 0.7 | **9.8** | 4.2 |
+| and a node whose small runs are late passes new ones on | | | 2.7 | |
+
+The seconds before a fault were noisy: their slowest 1% was 0.8 to 2.7 s. After it, that was 3.4, 2.5, 5.4 and 5.6 s in the last run of each kind.
+
+A knock now has 1 s, unless that peer has been slow within a minute or the cluster is large. A client's small call has 1.25 s. A pack that was passed to a frozen peer had waited for its session to end.
+The 9.8 s were the first fault on that cluster. The new leader finished no check for 6 s, and still took a third of the uploads, since its line was no longer than the others'. It was probably compiling the leader's code.
+Either leader's silence still stops all writes for about 3 s, so the goal of 2 is missed there.
+
+**A folder of 50 small runs** took `submit --wait` 5.7 to 11.2 s beside nine open payments runs, and 4.7 to 5.5 alone. With packs scheduled as small runs it took 5.2 to 8.5, and 3.9 to 4.3 alone.
+That includes the client's start, and the small runs get half of the cores. **By that measure the bar of 5 s is missed.**
+
+**An idle node** no longer polls for jobs to steal or for changes of the terms, and a call that waits no longer wakes four times a second. After two minutes of work and half a minute's rest a node used 1.0%, and keepers 1.6 to 2.3.
+The earlier figures were of colder nodes, so only part of that is a gain. ZooKeeper's own threads take 0.7% of a keeper.
+
+**Repair's share** was too small for the audit's `large`: one node was the first source of most files, and 830 MB took over 120 s. Sources now take turns, and the share is 12 MiB a second.
+That was [6 for the sake of waits](waits.md#the-second-round). That seed then had its copies back in 54 s. The simulated nights keep their limits with 12; real machines have not tried it.
