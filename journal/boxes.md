@@ -54,6 +54,20 @@ The last was a cliff in the order of two conjuncts. Only the fuzzer of spellings
 Before any change I wrote 25 questions about a third system, a chunk store, and did not look at their times. Seven were cancelled after 12 s. With the first version of boxes, joins and peaks, three were.
 Of 45 later ones about the queue and the fulfilment system, eight were `incomplete` or cancelled after 10 s. Several rows above came from those two sets, so **expect about one in six such questions still to be slow**. They were written to be hard.
 
+## On new seeds
+
+Seconds of CPU for a whole suite, with the checker and without reading, in a new JVM each time. Old and new took turns. The new one also has the other speed work of that day, and the first two suites are the ones that it was mended for.
+
+| | b8dd96e2 | 51d9fcbd |
+| --- | --- | --- |
+| the stream processor, 46 questions | 84.1, 80.8, 71.8 | 20.2, 17.0, 14.2 |
+| the caches, 45 | 32.8, 33.5, 28.1, and one `incomplete` | 21.2, 22.1, 23.9 |
+| the chunk store, 43 | 20.9, 19.7, 19.9 | 11.0, 10.9, 12.5 |
+
+Of 500 new respellings (seed 9301), 492 took at most 1 s or three times the best. **The aim was 99%, and 98.4% missed it.** None was `incomplete`, but one was cancelled after 15 s.
+Three of the seven slow ones took the best spelling's steps, so they were probably pauses on the busy machine, and one took 1.7 times as many. The other three and the cancelled one are `held`, and all but one of them are a count less its complement,
+which the witness's evaluator still reads as it is written. On an earlier build, all 300 respellings of the three new suites were within the limit.
+
 ## What could go
 
 Each of 17 rules was switched off in turn, on the questions of the guard's suites that it answers.
