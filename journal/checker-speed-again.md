@@ -71,3 +71,4 @@ I found it by asking of each cast and each "the first" what the normal forms cou
 another 1,000 that were aimed at this very bug.
 
 The join's turn on a witness had been out of reach of the false claims and the planted bugs, because `LoweredThresholds` did not know its constants by their names. Now it does.
+Nor did they reach the step `boxes`, or the cuts at all changes. With those, 465 of 7,041 planted bugs are not reached, where 702 were. Look at that list after adding a rule.
