@@ -100,6 +100,10 @@ So that check says nothing about these packs' copies. `ManyRunsTest.singleUpload
 | before | 65 | 42 |
 | with these | 62 | 34 |
 | also with the engine's lower [fixed costs](fixed-costs.md), and other changes of that hour | 49 | 26 |
+| without the lingering | 52 | 27 |
+| 5939ae0c, just afterwards | 121 | 84 |
+
+So the bar of 2.5 times is missed on new nodes, at 2.3, and met on warmer ones, at 3.1. Both shared the machine with a test run, at a load of 25 to 70; 5939ae0c's first 8,000 had earlier cost 105.
 
 ## On a bucket
 
