@@ -544,6 +544,10 @@ Somebody who wrote none of the product made these, one at a time on eight cores 
 | `b083bf56` | that `large` again, after the fix | 25 to 74 | 250 runs, 13 | none broken, with a keeper, the leader and all nodes killed. The copies were back after 54 s. From upload to last verdict: median 10 s, longest 80 s |
 | `ea68158d` | `run --seed 91806 --kinds singles_and_power_loss --faults 3 --pace 3`, lean, with the short form's runs | 54 to 65 | 5,408, 3 | 28 of 28. Of 1,229 single uploads 1,223 were in packs, and each that was acknowledged before a cut had two copies after it |
 | `ea68158d` | `run --deck second --seed 81504`, lean | 22 to 64 | 27,753, 17 | **34 of 35**, by the audit's mistake, below. The rule that this seed had broken was kept |
+| `8fc28224` | `check --seed 91811` | 38 to 40 | 10,130, 16 | none broken |
+| `2b48b7cd` | `check --seed 91812`, after the last change to the program | 24 to 60 | 9,618, 16 | none broken |
+| `b8803723` | `check --seed 91813` | 60 | 10,635, 16 | none broken |
+| `b8803723` | `check --seed 91814` | 60 at its start | 9,991, 16 | none broken |
 | `c4a178ba` | the 19 reproductions about acknowledged data, [carried over](retired-reproductions.md#second-review) as before | | | 17 kept. `read-mixes-two-runs` can't set up, and one has no script |
 | `b8dd96e2` | the other 19 reproductions about recovery | | | 16 kept. The two edited backups can't set up, and `restored-store-never-binds` exits with 1, [as before](retired-reproductions.md#recovery) |
 
