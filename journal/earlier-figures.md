@@ -258,3 +258,17 @@ batch of 20,000 in 0.2 to 1.1 s. A machine decides about 0.37 runs a second in a
 to 1,600 busy machines**, or at about a million stored runs; both are extrapolated. See [zookeeper](zookeeper.md).
 
 The time for each class of query is in [planning](planning.md).
+
+## Longer runs, and a hot shard
+
+![Time against events](figures/scaling.svg)
+
+With only the quick compiler, and once that has done its work, a process needs 9.0 s for a payments run. From 250,000 events to 4 million, 16 times as many, the time grew 10.8 times.
+The last doubling cost 1.8 times, and **2.8 times** for `backpressure`, where [a few inboxes come too near the bound](counters.md#second-round) for the cheap proof.
+With half of all payments on one shard the time was 8.3 s against 9.0.
+This is `c0ad2bb7`, measured once, on a very busy machine. [The table](figures/scaling.md) has every question.
+
+## Benchmarks that were deleted
+
+Older entries name `Classes.java`, `Sums.java`, `Witnesses.java`, `calls.py`, `certify.py`, `each-query.py`, `peaks.py`, `reading.py`, `respell.py`, `scaling.py` and `topologies.py`.
+Each had answered one question, and `guard.py`, `spellings.py`, `CheckerCosts.java` and `farm.py` now cover their ground. They are in `bench/` at `801f7b2c`.

@@ -3,7 +3,7 @@
 Milliseconds of one core at 512 processes, deciding and checking together: the best of three in one process, at commit `c0ad2bb7`.
 For three runs the launcher uses only the JVM's quick compiler, so a node or a longer batch is faster. It was measured once, while other work
 loaded the machine heavily, and the load changed between the columns. In the last column one shard gets
-half of all payments. The command is `bench/scaling.py PAYMENTS_DIR --seed 61953`; [performance](performance.md) has the other figures.
+half of all payments. The command is `bench/scaling.py PAYMENTS_DIR --seed 61953`; [performance](../../docs/performance.md) has the other figures.
 
 | milliseconds | 0.25 M | 0.5 M | 1 M | 2 M | 4 M | 2 M, hot shard |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
