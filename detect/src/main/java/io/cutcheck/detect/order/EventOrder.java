@@ -22,6 +22,9 @@ public final class EventOrder {
   private static final int LEAST_SLAB = 1 << 16;
   private static final int SLAB_PER_PROCESS = 32;
 
+  /** A frontier asks for the timeline once it has walked past one in so many events. */
+  private static final int EVENTS_PER_WALKED = 32;
+
   private final Trace trace;
   private final Events events;
   private final Edges needs;
@@ -110,7 +113,11 @@ public final class EventOrder {
     return Optional.of(new EventOrder(this, implications, low.cut(), high.cut()));
   }
 
-  /** A frontier that rises from the least cut, or falls from the greatest, obeying these too. */
+  /**
+   * A frontier that rises from the least cut, or falls from the greatest, obeying these too. Its
+   * caller sees where it gets stuck, so whether it leaps must not depend on what happens to be
+   * kept.
+   */
   public MovingCut frontier(boolean rising, Implications implications) {
     Edges edges = rising ? needs : neededBy();
     int[] low = new int[least.length];
@@ -119,7 +126,7 @@ public final class EventOrder {
     Arrays.setAll(high, process -> Math.min(greatest[process], implications.greatest[process]));
     MovingCut frontier =
         new MovingCut(events(), edges, rising, rising ? least : greatest, rising ? high : low)
-            .leapingBy(timeline.ifKept());
+            .leapingBy(() -> isWholeRun() ? timeline() : null, openCount() / EVENTS_PER_WALKED);
     for (int process = 0; process < low.length; process++) {
       if (low[process] > high[process]) {
         frontier.moveTo(process, rising ? Integer.MAX_VALUE : -1);
@@ -166,7 +173,7 @@ public final class EventOrder {
     if (Arrays.equals(states, least) || Arrays.equals(states, greatest)) {
       return states;
     }
-    MovingCut cut = frontierAt(rising, rising ? least : greatest).leapingBy(timeline.ifKept());
+    MovingCut cut = frontierAt(rising, rising ? least : greatest).leapingBy(timeline::ifKept, 0);
     for (int process = 0; process < states.length; process++) {
       cut.moveTo(process, states[process]);
     }
@@ -175,7 +182,7 @@ public final class EventOrder {
 
   /** The least cut that holds these events; a negative one stands for none. */
   public int[] leastCutWith(int... wanted) {
-    MovingCut frontier = rising().leapingBy(timeline.ifKept());
+    MovingCut frontier = rising().leapingBy(timeline::ifKept, 0);
     Arrays.stream(wanted).filter(event -> event >= 0).forEach(frontier::pass);
     if (!frontier.settle()) {
       throw new IllegalArgumentException("no cut holds " + Arrays.toString(wanted));

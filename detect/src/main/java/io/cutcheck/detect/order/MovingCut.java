@@ -1,6 +1,7 @@
 package io.cutcheck.detect.order;
 
 import io.cutcheck.trace.Events;
+import java.util.function.Supplier;
 
 /**
  * A cut that moves only forwards or only backwards, and moves other processes as far as it must to
@@ -24,8 +25,11 @@ public final class MovingCut {
   private final int[] queue;
   private Edges added;
 
-  /** Null unless it may leap. */
+  /** Null until it may leap. */
   private Timeline timeline;
+
+  private Supplier<Timeline> timelineSource;
+  private long eventsToWalk = Long.MAX_VALUE;
 
   /** The tick of the last leap, and its cut. The edges behind that need not be followed. */
   private int leapTick;
@@ -91,6 +95,12 @@ public final class MovingCut {
     int from = events.first(process) + Math.min(settled[process], wanted[process]);
     int to = events.first(process) + Math.max(settled[process], wanted[process]);
     settled[process] = wanted[process];
+    eventsToWalk -= to - from;
+    if (eventsToWalk < 0) {
+      eventsToWalk = Long.MAX_VALUE;
+      timeline = timelineSource.get();
+      leapTick = rising || timeline == null ? 0 : timeline.lastTick();
+    }
     if (timeline != null && to - from > LEAST_LEAP) {
       leapTo(rising ? timeline.since(to - 1) : timeline.until(from));
     }
@@ -118,10 +128,10 @@ public final class MovingCut {
     return wanted.clone();
   }
 
-  /** Lets long moves leap to a cut of the order's timeline, unless that is null. They end alike. */
-  MovingCut leapingBy(Timeline known) {
-    timeline = known;
-    leapTick = rising || known == null ? 0 : known.lastTick();
+  /** After so many events, long moves leap to a cut of the timeline, unless that is null. */
+  MovingCut leapingBy(Supplier<Timeline> source, int eventsFirst) {
+    timelineSource = source;
+    eventsToWalk = eventsFirst;
     return this;
   }
 

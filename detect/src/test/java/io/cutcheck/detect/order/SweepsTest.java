@@ -78,6 +78,23 @@ class SweepsTest {
     }
   }
 
+  /** A question is charged for the way there, whichever questions came before it. */
+  @Test
+  void aFrontierGetsStuckAlikeWhetherOrNotTheTimelineWasKept() throws Exception {
+    Trace trace = run(new Random(7));
+    EventOrder used = EventOrder.of(trace);
+    assertThat(used.timeline().lastTick()).isPositive();
+    for (int state : new int[] {900, 9000}) {
+      Implications impossible = new Implications(trace.events());
+      impossible.atLeast(0, state);
+      impossible.atMost(1, state / 2);
+      MovingCut first = EventOrder.of(trace).frontier(true, impossible);
+      MovingCut later = used.frontier(true, impossible);
+      assertThat(List.of(first.settle(), later.settle())).containsOnly(false);
+      assertThat(later.cut()).isEqualTo(first.cut());
+    }
+  }
+
   @Test
   void oneSweepGivesTheLazySchedule() throws Exception {
     EventOrder order = EventOrder.of(run(new Random(4)));
