@@ -170,7 +170,7 @@ class Steps:
 
     def submit(self) -> dict[str, float]:
         def send() -> None:
-            command = [self.args.launcher, "submit", self.night.folder, "--suite", self.night.suite, "--batch", self.batch,
+            command = [self.args.launcher, "submit", self.night.folder / "*", "--suite", self.night.suite, "--batch", self.batch,
                        "--server", self.cluster.urls, "--wait", "--json"]
             with subprocess.Popen(command, stdout=subprocess.PIPE, env={**os.environ, "CUTCHECK_JAVA_OPTS": "-Xmx400m"}) as client:
                 for number, line in zip(range(self.args.runs), client.stdout or [], strict=True):

@@ -96,7 +96,7 @@ def folders(small: Traffic, large: Traffic, seconds: int) -> None:
         shutil.rmtree(night, ignore_errors=True)
         for number, tar in enumerate(tars):
             shutil.unpack_archive(tar, night / f"{batch}-{number:03}")
-        command = [cluster.launcher, "submit", night, "--suite", small.suite, "--batch", batch, "--wait", "--json", "--cacert", secrets / "ca.pem",
+        command = [cluster.launcher, "submit", night / "*", "--suite", small.suite, "--batch", batch, "--wait", "--json", "--cacert", secrets / "ca.pem",
                    "--token-file", secrets / "write.token", "--server", ",".join(node["url"] for node in cluster.nodes)]
         began, reports = time.monotonic(), subprocess.run(command, capture_output=True, check=False).stdout.splitlines()
         took = time.monotonic() - began

@@ -11,12 +11,14 @@ And hosts that each write `app.jsonl` were checked one by one. Both have one cau
 | a manifest in each run | most harnesses seal with `end` lines |
 | message ids that repeat between folders | hosts that count from 1 repeat them too, and runs with random ids don't |
 | check both readings, and refuse if they differ | two healthy runs have two leaders between them |
-| **a sign of whole runs, or a refusal** | chosen: numbered names, a manifest, or messages within the folder. Names of machines count against it |
+| a sign of whole runs, or a refusal | tried first: numbered names, a manifest, or messages within the folder, with names of machines counting against it. `east/` and `west/` with a manifest each still passed one by one, and each new machine's name needed a new word |
+| **the names or the number say so, or a refusal** | chosen. No content is a sign of runs, since hosts can have the same bytes |
 
-One layout is still taken for runs, since no byte tells it from them: hosts that are not named like machines, whose logs have the same names, and which each have a manifest or log messages within the host, but none between hosts.
+The list of words is now of those that allow, so one that is missing costs a refusal and no false pass. A manifest is no sign, since a host's agent can write its own.
+`--runs` describes the batch and not the folder: three runs of three hosts each, sent one by one, would match it. So it counts only from 20 on, and for a command's only argument.
+What remains is a false declaration, such as hosts that are all called `seed-N`, or 20 or more hosts in a batch of exactly as many runs, with no message between hosts.
 
-Of 13 healthy layouts that a newcomer made up, 8 did not pass. Three had a machine's word by chance, as in `5nodes-seed1`, `replication-1` and `ghost-write-1`, and pass now.
-One scenario called `node-crash-1`, or a night of one run, still needs `'night/*'`. A folder `logs`, an `index.jsonl`, or `upgrade-old` beside `upgrade` must be moved or renamed, since each may be a run that has gone wrong.
+The price is that small folders with other names, such as `scenario-a`, need `'night/*'`. A folder `logs`, an `index.jsonl`, a visible `.snapshot`, or `upgrade-old` beside `upgrade` must be moved, or left out by the shell's own `night/*`, since each may be a run that has gone wrong.
 
 ## Copies
 
@@ -26,5 +28,6 @@ So only links, and names that differ by a suffix such as `.tar`, are compared. A
 Looking for more of the kind found a night whose first tar had been unpacked in place. It was one run, and its other tars were ignored. That is refused now.
 The first fix compared only plain tars, as wholes. It missed compressed ones, which are those that people unpack, and refused a run beside its own hosts' tars. Now each log in any archive is compared with the folder's.
 To refuse every archive would be simpler, but runs keep their core dumps so. After 64 MiB of other files, and for formats such as xz, only the archives' names decide.
+A run that the user names and that keeps an archive of older logs was refused for a while. The format says that other files are ignored, so it is now taken, with a line that names the archive.
 
 `check` needed no change. It never takes a folder for several runs, and counts none towards a whole. It ignores a tar beside a run's logs, as the format says.

@@ -61,8 +61,9 @@ final class SubmitCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "RUN",
       description =
-          "A folder of logs, a tar of one, or a folder of such runs. With s3://BUCKET/PATH, whose"
-              + " last part may have a *, the cluster fetches it.")
+          "A folder of logs, a tar of one, or a folder of numbered runs. 'FOLDER/*', quoted, takes"
+              + " runs of any names. With s3://BUCKET/PATH, whose last"
+              + " part may have a *, the cluster fetches it.")
   private List<String> runs = List.of();
 
   @Mixin private ServerOptions servers;
@@ -244,7 +245,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   private void findRuns() throws IOException {
     List<String> local = runs.stream().filter(run -> !S3Location.isOne(run)).toList();
-    localRuns.putAll(LocalRuns.find(local, batch != null, spec.commandLine().getErr()));
+    int batchSize = declaredRuns == null ? 0 : declaredRuns;
+    localRuns.putAll(LocalRuns.find(local, batch != null, batchSize, spec.commandLine().getErr()));
     List<String> names =
         localRuns.values().stream().flatMap(List::stream).map(this::nameOf).toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.

@@ -194,6 +194,21 @@ class ManyRunsTest {
   }
 
   @Test
+  void aFailingRunPackedInsideAnotherIsNotSkippedInSilence() throws Exception {
+    Path night = folder.resolve("nested");
+    Path run = run(night, "nested-run-1", false);
+    Files.write(run.resolve("retry.tar"), tarOfRun(run(folder, "retry", true)));
+
+    Ran all = submit(night, "nested");
+    Ran named = submit(run, "nested");
+
+    assertThat(all.exit()).isEqualTo(2);
+    assertThat(all.err()).contains("retry.tar has other logs");
+    assertThat(named.exit()).isZero();
+    assertThat(named.err()).contains("retry.tar is ignored");
+  }
+
+  @Test
   void aRunCountsOnceInHoweverManyFormsItIsSaved() throws Exception {
     Path night = folder.resolve("forms");
     Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));

@@ -1,53 +1,60 @@
 package io.cutcheck.trace;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
-/** A folder that has no log or manifest of its own, but a folder or a tar for each of its runs. */
+/**
+ * A folder that has no log or manifest of its own, but a folder or a tar for each of its runs.
+ *
+ * <p>The hosts of one run can have the very same bytes, manifests included, and checked one by one
+ * they would hide a bug across hosts. So what the logs say is never taken for a sign of runs.
+ */
 public final class FolderOfRuns {
+  /** A smaller batch that is sent run by run may well have as many runs as each has hosts. */
+  private static final int LEAST_TELLING_SIZE = 20;
+
   private FolderOfRuns() {}
 
   /**
-   * Its runs, in the order of their names. Empty if it is one run itself, or no folder in it has
-   * all the processes of its neighbour: then they are that run's hosts, and it is rejected.
+   * Its runs, in the order of their names. Empty if it is one run itself, sound or not.
    *
+   * @param batchSize how many runs the user has declared, or 0
    * @throws AmbiguousRuns if it can be read both as one run and as several
    */
-  public static List<Path> runsIn(Path folder) throws IOException, AmbiguousRuns {
-    if (childrenOf(folder).stream().map(FolderOfRuns::nameOf).anyMatch(Archive::isNameOfAPart)) {
-      requireNoOtherRunIn(folder);
+  public static List<Path> runsIn(Path folder, int batchSize) throws IOException, AmbiguousRuns {
+    if (!Files.isDirectory(folder)
+        || fileNamesIn(folder).stream().anyMatch(Archive::isNameOfAPart)) {
       return List.of();
     }
-    List<Path> runs = everyRunIn(folder);
-    if (runs.stream().map(run -> RunCopies.stemOf(nameOf(run))).distinct().count() == 1) {
-      for (Path run : runs) {
-        if (isTarWithLogs(run)) {
-          return runs;
-        }
-      }
+    List<Path> entries = everyRunIn(folder);
+    List<Path> runs = withoutAliases(entries, folder);
+    if (RunSeries.isOne(runs)) {
+      return entries;
     }
-    if (!repeatProcesses(runs)) {
-      return List.of();
+    var logs = new ArrayList<String>();
+    for (int i = 0; i < runs.size() && logs.size() <= Limits.DEFAULT.processes(); i++) {
+      logs.addAll(processesIn(runs.get(i)));
     }
-    if (!RunsOrHosts.areRuns(runs)) {
-      throw new AmbiguousRuns(
-          "%s may hold several runs, or the hosts of one run whose logs have the same names. If they are runs, give '%s', with the quotes. If they are hosts, put their logs in one folder, each under its own process's name"
-              .formatted(folder, folder.resolve("*")));
+    if (logs.isEmpty() || 2 * Set.copyOf(logs).size() > logs.size()) {
+      return List.of(); // Runs repeat their processes. This is one, whose logs are misplaced.
     }
-    return runs;
+    if (logs.size() > Limits.DEFAULT.processes()
+        || runs.size() == batchSize && batchSize >= LEAST_TELLING_SIZE) {
+      return entries;
+    }
+    throw new AmbiguousRuns(
+        "%s may hold several runs, or the hosts of one run whose logs have the same names. If they are runs, say so: cutcheck submit '%s', with the quotes and the same options. If they are hosts, put their logs in one folder, each under its own process's name"
+            .formatted(folder, folder.resolve("*")));
   }
 
   /** All that may be a run, in a folder that is known to hold runs, in the order of their names. */
   public static List<Path> everyRunIn(Path folder) throws IOException {
     var runs = new ArrayList<Path>();
-    for (Path child : childrenOf(folder)) {
+    for (Path child : PackedFiles.childrenOf(folder)) {
       if (mayBeRun(child)) {
         runs.add(child);
       }
@@ -55,64 +62,41 @@ public final class FolderOfRuns {
     return runs;
   }
 
-  private static boolean repeatProcesses(List<Path> runs) throws IOException {
-    Set<String> last = Set.of();
-    for (Path run : runs) {
-      Set<String> its = processesIn(run);
-      if (!its.isEmpty()) {
-        if (!last.isEmpty() && (its.containsAll(last) || last.containsAll(its))) {
-          return true;
-        }
-        last = its;
+  /** Leaves out links such as {@code latest}, which lead to another entry. */
+  private static List<Path> withoutAliases(List<Path> entries, Path folder) throws IOException {
+    Path home = folder.toRealPath();
+    var runs = new ArrayList<Path>();
+    for (Path entry : entries) {
+      boolean isLink = Files.isSymbolicLink(entry) && Files.exists(entry);
+      if (!isLink || !home.equals(entry.toRealPath().getParent())) {
+        runs.add(entry);
       }
     }
-    return false;
-  }
-
-  /** One of a night's tars that was unpacked in place must not stand for the night. */
-  private static void requireNoOtherRunIn(Path run) throws IOException, AmbiguousRuns {
-    List<Path> children = childrenOf(run);
-    var archives = new ArrayList<Path>();
-    for (Path child : children) {
-      if (!Archive.matters(nameOf(child)) && Files.isRegularFile(child) && mayBeRun(child)) {
-        archives.add(child);
-      }
-    }
-    // Where the content can't tell, as with xz, the names do.
-    boolean numbered = RunsOrHosts.areNumberedAsRuns(archives);
-    var logs = new ArchivedLogs(children);
-    for (Path archive : archives) {
-      ArchivedLogs.Finding found = logs.in(archive);
-      boolean isSure = found == ArchivedLogs.Finding.OTHER_LOGS;
-      if (isSure || numbered && found == ArchivedLogs.Finding.UNKNOWN) {
-        throw new AmbiguousRuns(
-            "%s has logs or a manifest of its own, as one run does, but %s %s other logs: move either to another folder"
-                .formatted(run, archive, isSure ? "has" : "may have"));
-      }
-    }
-  }
-
-  private static boolean isTarWithLogs(Path file) throws IOException {
-    return Files.isRegularFile(file) && !processesIn(file).isEmpty();
+    return runs;
   }
 
   /** What is no proper run counts too, such as a link that leads nowhere, so that it is missed. */
   private static boolean mayBeRun(Path child) throws IOException {
-    if (nameOf(child).startsWith(".")) {
-      return !processesIn(child).isEmpty();
+    String name = child.getFileName().toString();
+    if (Files.isRegularFile(child)) {
+      return PackedFiles.mayBeRun(child);
     }
-    if (!Files.isRegularFile(child) || PackedFiles.isNamedLikeARun(nameOf(child))) {
+    if (!name.startsWith(".")) {
       return true;
     }
-    try (InputStream content = Files.newInputStream(child)) {
-      return PackedFiles.beginsLikeATar(content);
-    } catch (IOException _) {
+    if (!Files.isDirectory(child) || !Files.isReadable(child)) {
+      return false;
+    }
+    try (Archive files = Archive.ofFolder(child)) {
+      return files.entries().stream().anyMatch(file -> Compression.of(file.name()) != null)
+          || !PackedFiles.archivesUnder(child).isEmpty();
+    } catch (RejectedRun _) {
       return true;
     }
   }
 
-  private static Set<String> processesIn(Path run) throws IOException {
-    var processes = new HashSet<String>();
+  private static List<String> processesIn(Path run) throws IOException {
+    var processes = new ArrayList<String>();
     for (String name : fileNamesIn(run)) {
       if (Compression.of(name) instanceof Compression kind) {
         processes.add(kind.processOf(name));
@@ -123,25 +107,12 @@ public final class FolderOfRuns {
 
   private static List<String> fileNamesIn(Path run) throws IOException {
     if (!Files.isRegularFile(run)) {
-      return childrenOf(run).stream().map(FolderOfRuns::nameOf).toList();
+      return PackedFiles.childrenOf(run).stream().map(it -> it.getFileName().toString()).toList();
     }
     try (Archive tar = TarArchive.open(run, Limits.DEFAULT)) {
       return tar.entries().stream().map(Archive.Entry::name).toList();
     } catch (IOException | RejectedRun _) {
       return List.of(); // Its upload tells what is wrong.
     }
-  }
-
-  private static List<Path> childrenOf(Path folder) throws IOException {
-    if (!Files.isDirectory(folder) || !Files.isReadable(folder)) {
-      return List.of();
-    }
-    try (Stream<Path> children = Files.list(folder)) {
-      return children.sorted().toList();
-    }
-  }
-
-  private static String nameOf(Path file) {
-    return file.getFileName().toString();
   }
 }

@@ -56,13 +56,47 @@ class FolderOfRunsTest {
   }
 
   @Test
-  void tarsAreRunsOnlyIfTheyRepeatTheirProcesses() throws Exception {
-    tar(run(scratch.resolve("a"), "n1"), night.resolve("seed-1.tar"));
-    assertThat(FolderOfRuns.runsIn(night)).hasSize(1);
-    tar(run(scratch.resolve("b"), "n2"), night.resolve("seed-2.tar"));
-    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
-    tar(run(scratch.resolve("c"), "n1", "n2"), night.resolve("seed-3.tar"));
-    assertThat(FolderOfRuns.runsIn(night)).hasSize(3);
+  void soIsAHiddenFolderWithARunOrAnArchiveAtAnyDepth() throws Exception {
+    run(Files.createDirectories(night.resolve(".failed/today")).resolve("run3"), "n1");
+    Files.writeString(Files.createDirectories(night.resolve(".old/a")).resolve("run4.zip"), "x");
+    Files.writeString(Files.createDirectory(night.resolve(".git")).resolve("HEAD"), "x");
+    Files.writeString(night.resolve(".run5.tgz"), "x");
+
+    assertThat(FolderOfRuns.everyRunIn(night))
+        .map(run -> run.getFileName().toString())
+        .containsExactly(".failed", ".old", ".run5.tgz");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"run-%d", "seed%d", "sim_%d", "r%05d", "%06d", "raft-seed=%d-5nodes"})
+  void namesMaySayThatTheyAreRuns(String pattern) throws Exception {
+    run(night.resolve(pattern.formatted(9)), "n1");
+    assertThat(runs()).hasSize(1);
+    tar(run(scratch.resolve("b"), "n2"), night.resolve(pattern.formatted(10) + ".tar"));
+    assertThat(runs()).hasSize(2);
+    run(night.resolve("east"), "n1", "n2");
+    assertThatThrownBy(this::runs).isInstanceOf(AmbiguousRuns.class);
+  }
+
+  @Test
+  void aDeclaredSizeSaysSoUnlessItMayBeChance() throws Exception {
+    for (int number = 1; number < 20; number++) {
+      run(night.resolve("x" + number), "n1");
+    }
+    assertThatThrownBy(() -> FolderOfRuns.runsIn(night, 19)).isInstanceOf(AmbiguousRuns.class);
+    run(night.resolve("x20"), "n1");
+    assertThat(FolderOfRuns.runsIn(night, 20)).hasSize(20);
+    assertThatThrownBy(() -> FolderOfRuns.runsIn(night, 21)).isInstanceOf(AmbiguousRuns.class);
+  }
+
+  @Test
+  void moreLogsThanARunMayHaveAreRuns() throws Exception {
+    for (int number = 0; number < Limits.DEFAULT.processes() / 4; number++) {
+      run(night.resolve("x" + number), "a", "b", "c", "d");
+    }
+    assertThatThrownBy(this::runs).isInstanceOf(AmbiguousRuns.class);
+    run(night.resolve("last"), "a");
+    assertThat(runs()).hasSize(1025);
   }
 
   @Test
@@ -70,7 +104,7 @@ class FolderOfRunsTest {
     run(night.resolve("a"), "n1", "client");
     run(night.resolve("b"), "n2", "client");
 
-    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
+    assertThat(runs()).isEmpty();
   }
 
   @Test
@@ -78,7 +112,7 @@ class FolderOfRunsTest {
     twoRunsAndANote();
     Files.writeString(night.resolve("manifest.json"), "{}");
 
-    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
+    assertThat(runs()).isEmpty();
   }
 
   @ParameterizedTest
@@ -92,7 +126,7 @@ class FolderOfRunsTest {
       }
     }
 
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(night))
+    assertThatThrownBy(this::runs)
         .isInstanceOf(AmbiguousRuns.class)
         .hasMessageContainingAll("hosts of one run", night + "/*");
     assertThat(FolderOfRuns.everyRunIn(night)).hasSize(2);
@@ -100,40 +134,21 @@ class FolderOfRunsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "x,db,true",
-    "x,app,false",
-    "x,elsewhere,false",
-    "host-,db,false",
-    "datanode,db,false",
-    "loghost,db,false",
-    "servers-,db,false",
-    "5nodes-,db,true",
-    "replication-,db,true",
-    "ghost-write-,db,true",
-    "10.0.0.,db,false"
+    "east,west",
+    "node0001,node0002",
+    "7001,7002",
+    "r01,r02",
+    "a-run-1,b-run-2",
+    "run-7-n1,run-7-n2"
   })
-  void aRunsProcessesSendToEachOther(String prefix, String to, boolean areRuns) throws Exception {
-    for (int number = 1; number <= 2; number++) {
-      Files.writeString(
-          run(night.resolve(prefix + number), "db").resolve("app.jsonl"),
-          "{\"send\":[{\"id\":\"m\",\"to\": \"" + to + "\"}]}\n");
+  void hostsThatLookWholeAreNoRuns(String one, String other) throws Exception {
+    for (String name : List.of(one, other)) {
+      Path host = run(night.resolve(name), "db");
+      Files.writeString(host.resolve("app.jsonl"), "{\"send\":[{\"id\":\"m\",\"to\":\"db\"}]}");
+      Files.writeString(host.resolve("manifest.json"), "{\"processes\":{\"app\":1,\"db\":0}}");
     }
 
-    if (areRuns) {
-      assertThat(FolderOfRuns.runsIn(night)).hasSize(2);
-    } else {
-      assertThatThrownBy(() -> FolderOfRuns.runsIn(night)).isInstanceOf(AmbiguousRuns.class);
-    }
-  }
-
-  @Test
-  void aManifestShowsAWholeRun() throws Exception {
-    for (String name : List.of("a", "b")) {
-      Files.writeString(
-          run(night.resolve(name), "n1").resolve("manifest.json"), "{\"processes\":{\"n1\":0}}");
-    }
-
-    assertThat(FolderOfRuns.runsIn(night)).hasSize(2);
+    assertThatThrownBy(this::runs).isInstanceOf(AmbiguousRuns.class);
   }
 
   @Test
@@ -141,10 +156,11 @@ class FolderOfRunsTest {
     Path first = run(scratch.resolve("a"), "n1");
     tar(first, night.resolve("seed-1.tar"));
     Files.copy(first.resolve("n1.jsonl"), night.resolve("n1.jsonl"));
-    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
+    assertThat(ArchivedLogs.ignoredIn(night, true)).isEmpty();
 
     tar(run(scratch.resolve("b"), "n1", "n2"), night.resolve("seed-2.tar"));
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(night)).hasMessageContaining("seed-2.tar");
+    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(night, true))
+        .hasMessageContaining("seed-2.tar");
   }
 
   @ParameterizedTest
@@ -153,10 +169,10 @@ class FolderOfRunsTest {
     Path first = run(scratch.resolve("a"), "n1");
     compress(first, format, night.resolve("a.tar." + format));
     Files.copy(first.resolve("n1.jsonl"), night.resolve("n1.jsonl"));
-    assertThat(FolderOfRuns.runsIn(night)).isEmpty();
+    assertThat(ArchivedLogs.ignoredIn(night, true)).isEmpty();
     Files.writeString(first.resolve("n1.jsonl"), "{}\n{\"end\":1}\n");
     compress(first, format, night.resolve("b.tar." + format));
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(night))
+    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(night, true))
         .hasMessageContaining("b.tar." + format + " has other logs");
   }
 
@@ -166,7 +182,9 @@ class FolderOfRunsTest {
     try (var zip = new ZipOutputStream(Files.newOutputStream(run.resolve("b.zip")))) {
       zip.putNextEntry(new ZipEntry("b/n1.jsonl"));
     }
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(run)).hasMessageContaining("b.zip has other");
+    assertThat(ArchivedLogs.ignoredIn(run, true)).containsExactly(run.resolve("b.zip"));
+    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(run, false))
+        .hasMessageContaining("b.zip has other");
   }
 
   @Test
@@ -176,9 +194,11 @@ class FolderOfRunsTest {
     compress(run(scratch.resolve("west"), "n2"), "gz", run.resolve("west.tgz"));
     Files.writeString(run.resolve("cores.tar.xz"), "packed somehow");
     Files.writeString(run.resolve("seed-1.tar.xz"), "packed somehow");
-    assertThat(FolderOfRuns.runsIn(run)).isEmpty();
+    assertThat(ArchivedLogs.ignoredIn(run, true))
+        .containsExactly(run.resolve("cores.tar.xz"), run.resolve("seed-1.tar.xz"));
     Files.writeString(run.resolve("seed-2.tar.xz"), "packed somehow");
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(run)).hasMessageContaining("may have other logs");
+    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(run, true))
+        .hasMessageContaining("may have other logs");
   }
 
   @ParameterizedTest
@@ -188,7 +208,7 @@ class FolderOfRunsTest {
     run(night.resolve("run2"), "n1");
     Path copy = tar(original, night.resolve(name));
 
-    assertThat(RunCopies.among(FolderOfRuns.runsIn(night))).isEqualTo(Map.of(copy, original));
+    assertThat(RunCopies.among(runs())).isEqualTo(Map.of(copy, original));
   }
 
   @Test
@@ -205,15 +225,19 @@ class FolderOfRunsTest {
   void whatDiffersOrCanNotBeReadIsNeverLeftOut() throws Exception {
     twoRunsAndANote();
     Files.writeString(night.resolve("run1.tar.gz"), "packed somehow");
-    assertThat(RunCopies.among(FolderOfRuns.runsIn(night))).isEmpty();
+    assertThat(RunCopies.among(runs())).isEmpty();
 
     tar(night.resolve("run2"), night.resolve("run1.tar"));
-    assertThatThrownBy(() -> RunCopies.among(FolderOfRuns.runsIn(night)))
+    assertThatThrownBy(() -> RunCopies.among(runs()))
         .hasMessageContaining("run1.tar are named like one run, but their files differ");
   }
 
+  private List<Path> runs() throws Exception {
+    return FolderOfRuns.runsIn(night, 0);
+  }
+
   private void assertListed(String... names) throws Exception {
-    assertThat(FolderOfRuns.runsIn(night))
+    assertThat(FolderOfRuns.everyRunIn(night))
         .map(run -> run.getFileName().toString())
         .containsExactly(names);
     try (var all = TarOfRuns.open(tar(night, scratch.resolve("all.tar")), Limits.DEFAULT)) {
