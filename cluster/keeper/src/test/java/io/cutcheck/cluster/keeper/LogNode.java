@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -37,28 +38,6 @@ final class LogNode {
   private final Coordination coordination;
   private final CatalogService service;
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
-
-  private record Received(Map<String, String> values, byte[] body) implements PeerEndpoint.Request {
-    @Override
-    public String name(String key) {
-      return values.get(key);
-    }
-
-    @Override
-    public long number(String key, long otherwise) {
-      return values.containsKey(key) ? Long.parseLong(values.get(key)) : otherwise;
-    }
-
-    @Override
-    public <T> T json(Class<T> type, int mostBytes) throws IOException {
-      return HttpJson.MAPPER.readValue(body, type);
-    }
-
-    @Override
-    public boolean clientHasGone() {
-      return false;
-    }
-  }
 
   LogNode(String[] arguments, Origin origin, Function<CatalogService, PeerEndpoint> further)
       throws IOException {
@@ -171,7 +150,9 @@ final class LogNode {
       Optional<Map<String, String>> values =
           SimulatedNetwork.match(endpoint.pattern(), exchange.getRequestURI().toString());
       if (values.isPresent() && endpoint.method().equals(exchange.getRequestMethod())) {
-        return endpoint.handler().handle(new Received(values.get(), body));
+        return endpoint
+            .handler()
+            .handle(new SimulatedNetwork.Delivered(values.get(), body, new AtomicBoolean()));
       }
     }
     throw new IOException("there is no such call");

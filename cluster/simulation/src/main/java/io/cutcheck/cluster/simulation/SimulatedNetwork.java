@@ -30,7 +30,7 @@ public final class SimulatedNetwork {
   private static final String NO_SUCH_CALL = "there is no such call";
 
   /** A request as an endpoint sees it. */
-  private record Delivered(Map<String, String> values, byte[] body, AtomicBoolean hungUp)
+  public record Delivered(Map<String, String> values, byte[] body, AtomicBoolean hungUp)
       implements PeerEndpoint.Request {
     @Override
     public String name(String key) {
