@@ -14,7 +14,7 @@
   delete   deletes the last batch, or else --batch, while uploads go on
 
 Runs have a median of 1,000 events and 11 questions; each has bytes of its own. A reader asks for the batch's
-summary all the while. FOLDER keeps the runs for the next time, and needs 0.1 GB for each 1,000. Needs four cores.
+summary all the while. FOLDER keeps the runs for the next time, and needs 0.1 GB for each 1,000. The client gets a fourth core, if there is one.
 With --reuse the cluster goes on from what it had stored. --bucket stores in MinIO, with that delay for each request.
 """
 import argparse
@@ -264,7 +264,7 @@ def main() -> None:
     parser.add_argument("--bucket", type=float)
     args = parser.parse_intermixed_args()
     night, cluster = Night(args), Cluster(args)
-    os.sched_setaffinity(0, CORES[3:])
+    os.sched_setaffinity(0, CORES[3:] or CORES)
     with contextlib.ExitStack() as stack:
         if args.bucket is not None:
             args.flags += " " + stack.enter_context(slow_bucket(cluster.home / "bucket", args.port + 30, args.bucket / 1000))
