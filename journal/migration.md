@@ -84,4 +84,8 @@ Seven catalogs that each lacked one call were refused, with the store unchanged.
 ## A report that is lost before it is read
 
 Its witnesses are then in no row. If this engine can't find one again either, the verdict used to come back `failed`, so that no `held` lacked a witness. But that changed a final verdict, and the report disagreed with its batch.
-It now keeps its status and a peak its value, with no witness, and counts as taken on trust.
+It then kept its status with no witness, which broke the other promise, and any client that reads `witness.cut`.
+
+Only silence keeps both. The attempt now fails, so the job is set aside like any that keeps failing, and the report is 503 with the reason. The statuses stand in the catalog.
+The price is that the report's other verdicts can't be read either, and that any which were still open stay so. A new version of the suite checks the run afresh.
+The upgrade had also recorded no witnesses of ad-hoc queries at all, and now does.

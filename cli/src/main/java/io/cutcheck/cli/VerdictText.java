@@ -70,7 +70,6 @@ final class VerdictText {
                                 .orElseGet(() -> cut(it))));
         yield lines;
       }
-      case Outcome.Measured peak when peak.anyWitness().isEmpty() -> List.of(query);
       case Outcome.Measured peak -> List.of(query, "witness: " + cut(peak.witness()));
       case Outcome.NeverHeld never when never.method().equals("registers") ->
           List.of(query, "Each key is linearizable in every schedule.");

@@ -27,11 +27,11 @@ public sealed interface Outcome {
     return "";
   }
 
-  /** The witness of a {@code held} or a peak that has one. */
+  /** The witness of a {@code held} that has one, or of a peak. */
   default Optional<Witness> anyWitness() {
     return switch (this) {
       case Held it -> Optional.of(it.witness).filter(witness -> !witness.equals(Witness.NONE));
-      case Measured it -> Optional.of(it.witness).filter(witness -> !witness.equals(Witness.NONE));
+      case Measured it -> Optional.of(it.witness);
       default -> Optional.empty();
     };
   }
@@ -100,10 +100,7 @@ public sealed interface Outcome {
       Optional<GraphNode> key,
       Optional<NamedSchedule> schedule)
       implements Json {
-    /**
-     * Of a {@code for ...: definitely}, whose bindings each have cuts of their own, and of a
-     * verdict that was restored without its witness.
-     */
+    /** Of a {@code for ...: definitely}, whose bindings each have cuts of their own. */
     public static final Witness NONE = new Witness(List.of(), List.of());
 
     public Witness(List<String> processes, List<Integer> states) {

@@ -146,12 +146,19 @@ final class VerdictJson {
     }
     Outcome outcome =
         switch (json.required(keys.status, "status")) {
-          case HELD -> new Outcome.Held(keys.method, keys.witness(json));
+          case HELD ->
+              new Outcome.Held(
+                  keys.method,
+                  keys.witness == null && keys.isForEach()
+                      ? Witness.NONE
+                      : json.required(keys.witness, "witness"));
           case NEVER_HELD -> new Outcome.NeverHeld(keys.method, keys.coverage);
           case AVOIDABLE -> new Outcome.Avoidable(keys.method, Optional.ofNullable(keys.schedule));
           case MEASURED ->
               new Outcome.Measured(
-                  keys.method, json.required(keys.value, "value"), keys.witness(json));
+                  keys.method,
+                  json.required(keys.value, "value"),
+                  json.required(keys.witness, "witness"));
           case INCOMPLETE ->
               new Outcome.Incomplete(keys.method, keys.coverage, keys.suggestedBudget);
           case INVALID -> json.required(keys.error, "error");
@@ -167,13 +174,6 @@ final class VerdictJson {
     Expectation expect = keys.expect == null ? usual : keys.expect;
     return new Verdict(
         keys.name, query, expect, keys.skew, outcome, keys.warnings, keys.details, keys.stats);
-  }
-
-  private Witness witness(JsonReader json) throws IOException {
-    return witness == null
-            && (status == Status.HELD && isForEach() || details.containsKey("restored"))
-        ? Witness.NONE
-        : json.required(witness, "witness");
   }
 
   private void readKey(String key, JsonReader json) throws IOException {

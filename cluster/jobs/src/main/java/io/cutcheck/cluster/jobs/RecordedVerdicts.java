@@ -14,6 +14,8 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,7 +51,12 @@ record RecordedVerdicts(Findings found) {
     return mustBeFound ? AmpleBudget.appliedTo(question) : question;
   }
 
-  /** The verdict, or the recorded one with its witness where this engine leaves that open. */
+  /**
+   * The verdict, or the recorded one with its witness where this engine leaves that open.
+   *
+   * @throws UncheckedIOException if there is no witness. The status is final, and is never shown
+   *     without one, so the attempt fails as it does on any other loss by a disk
+   */
   Verdict orWithKeptWitness(int at, Verdict second, List<String> processes) {
     if (areOwn() || !hadWitness(at) || second.status().isDecided()) {
       return second;
@@ -62,7 +69,11 @@ record RecordedVerdicts(Findings found) {
                     ? new Outcome.Held(RECORDED, cut)
                     : new Outcome.Measured(RECORDED, found.results().peaks().get(at), cut))
         .map(outcome -> restored(second, outcome, note(at, second)))
-        .orElse(second);
+        .orElseThrow(
+            () ->
+                new UncheckedIOException(
+                    "its witness was lost, and is not found again",
+                    new IOException(note(at, second))));
   }
 
   private boolean hadWitness(int at) {
@@ -88,7 +99,7 @@ record RecordedVerdicts(Findings found) {
       int at = verdicts.size();
       if (!status(at).isFinal() || status(at) == second.status()) {
         verdicts.add(stillWarning(at, second));
-      } else if (areOwn() || second.status() == Status.RUNNING) {
+      } else if (areOwn() || hadWitness(at) || second.status() == Status.RUNNING) {
         return Optional.empty();
       } else {
         verdicts.add(stillWarning(at, inPlaceOf(at, second)));
@@ -144,13 +155,7 @@ record RecordedVerdicts(Findings found) {
           case NEVER_HELD -> new Outcome.NeverHeld(RECORDED, note);
           case AVOIDABLE -> new Outcome.Avoidable(RECORDED, Optional.empty());
           case INCOMPLETE -> new Outcome.Incomplete(RECORDED, note, 0);
-          case INVALID -> new Outcome.Invalid(note, new Span(0, 0));
-          // No cut is ever shown that the checker has not confirmed.
-          case HELD -> new Outcome.Held(RECORDED, Outcome.Witness.NONE);
-          default ->
-              found.results().peaks().get(at) instanceof Long value
-                  ? new Outcome.Measured(RECORDED, value, Outcome.Witness.NONE)
-                  : new Outcome.Failed(note + ", and its value was not recorded");
+          default -> new Outcome.Invalid(note, new Span(0, 0));
         };
     return restored(second, outcome, note);
   }

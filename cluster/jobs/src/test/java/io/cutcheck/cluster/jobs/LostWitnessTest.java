@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.CheckOptions;
@@ -27,6 +28,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,20 +101,17 @@ class LostWitnessTest {
   }
 
   @Test
-  void aPeakWithNoKeptWitnessKeepsItsValue() {
+  void aPeakWithNoWitnessFailsTheAttemptAndIsNotRestored() {
     var results = new Results("m", false, List.of(), Map.of(0, 7L));
     var open =
         Verdict.of(
             Question.adHoc("highest 7"), new Outcome.Incomplete("search", "nothing", 0), List.of());
 
-    Report restored =
-        new RecordedVerdicts(Findings.none(1).with(results))
-            .restoredFrom(report(open))
-            .orElseThrow();
+    var recorded = new RecordedVerdicts(Findings.none(1).with(results));
 
-    assertThat(restored.verdicts().getFirst().outcome())
-        .isEqualTo(new Outcome.Measured("recorded", 7, Outcome.Witness.NONE));
-    assertThat(restored.verdicts().getFirst().outcome().anyWitness()).isEmpty();
+    assertThatThrownBy(() -> recorded.orWithKeptWitness(0, open, List.of("a")))
+        .isInstanceOf(UncheckedIOException.class);
+    assertThat(recorded.restoredFrom(report(open))).isEmpty();
   }
 
   @Test

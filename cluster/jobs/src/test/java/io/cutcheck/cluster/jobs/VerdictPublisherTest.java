@@ -129,13 +129,15 @@ class VerdictPublisherTest {
   }
 
   @Test
-  void aVerdictWhoseLostWitnessThisEngineCannotFindKeepsItsStatus() throws Exception {
-    setStatuses("hr");
-    publisher.publish(id, report(OPEN, RUNNING));
+  void aLostReportComesBackOnlyWithItsWitnesses() throws Exception {
+    setStatuses("hn");
     publisher.publish(id, report(OPEN, NEVER));
-    assertThat(ResultLetters.of(stored(), "")).isEqualTo("hn");
-    assertThat(stored().verdicts().getFirst().outcome().anyWitness()).isEmpty();
-    assertThat(check().results().partlyConfirmed()).contains(0);
+    assertThat(check().report()).isNull();
+    assertThat(check().statuses()).isEqualTo("hn");
+    assertThat(check().hasJob()).isTrue();
+
+    publisher.publish(id, report(held(1), NEVER));
+    assertThat(stored()).isEqualTo(report(held(1), NEVER));
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().isFinal()).isTrue();
     assertThat(alarms()).isEmpty();
@@ -236,7 +238,7 @@ class VerdictPublisherTest {
         check()
             .with(null, new Findings(first.results(), first.failures(), "1.0", first.witnesses())));
 
-    publisher.publish(id, report(OPEN, NEVER));
+    publisher.publish(id, report(held(8), NEVER));
 
     assertThat(check().isFinal()).isTrue();
     assertThat(check().findings().failures()).isEqualTo(first.failures());

@@ -83,7 +83,7 @@ final class Fingerprints {
   private Fingerprints() {}
 
   static void owe(Transaction tx, CheckRow check) {
-    if (check.id().isSuite() && check.report() != null) {
+    if (check.report() != null) {
       UnreadReport.TABLE.put(
           tx, new UnreadReport(check.id(), check.report()), check.id().runId(), check.id().name());
     }

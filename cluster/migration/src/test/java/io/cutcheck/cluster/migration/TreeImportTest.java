@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -51,6 +52,8 @@ class TreeImportTest {
         assertThat(run.tags().values()).as(run.name()).hasSize(said.path("tags").size());
         assertThat(CheckTable.of(rows, run.id()).filter(it -> it.id().isSuite()))
             .hasSize(said.path("checks").size());
+        assertThat(CheckTable.of(rows, run.id()).filter(it -> it.report() != null))
+            .allMatch(it -> UnreadReport.TABLE.has(rows, run.id(), it.id().name()));
       }
       assertThat(BatchTable.BY_ID.values(rows).toList().reversed())
           .isEqualTo(fixture.answer("/v1/batches").findValuesAsText("name"));

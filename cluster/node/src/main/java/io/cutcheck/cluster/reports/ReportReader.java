@@ -161,7 +161,8 @@ public final class ReportReader {
       throw new Unavailable(
           run.isLost()
               ? "every copy of the report and of the logs was lost; upload those again"
-              : "every copy of the report was lost; it is being computed again");
+              : "every copy of the report was lost; it is being computed again: "
+                  + ofJob.apply(check).text());
     }
     if (check.isFinal()) {
       return stored.orElseThrow();
