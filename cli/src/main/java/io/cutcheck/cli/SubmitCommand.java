@@ -16,6 +16,7 @@ import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.view.SavedPage;
+import io.cutcheck.view.issues.Issue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.HttpURLConnection;
@@ -203,7 +204,11 @@ final class SubmitCommand implements Callable<Integer> {
     var items = new ArrayList<Delivery>();
     Set<JsonNode> kept = Set.copyOf(members.path("kept").valueStream().toList());
     for (JsonNode name :
-        members.path("runs").valueStream().filter(it -> !kept.contains(it)).toList()) {
+        members
+            .path("runs")
+            .valueStream()
+            .filter(it -> !kept.contains(it) && !Issue.HIDDEN.equals(it.asText()))
+            .toList()) {
       List<String> warnings =
           members.path("warnings").path(name.asText()).valueStream().map(JsonNode::asText).toList();
       items.add(

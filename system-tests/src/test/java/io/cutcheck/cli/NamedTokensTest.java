@@ -169,6 +169,38 @@ class NamedTokensTest {
   }
 
   @Test
+  void foreignRunsInATeamsBatchCountButAreNotNamed() throws Exception {
+    String token = create("ours-ci", "--role=write", "--prefix=ours");
+    Team ours = team("ours", folder.resolve("ours-ci"));
+    Path wide = cluster.credentials().tokenFile(Role.WRITE);
+    List<Path> foreign = team("secret", wide).runs("x.!");
+    assertThat(ours.submit("1", ".", "--runs=9").exit()).isZero();
+    team("ours", wide).submit("1", "", foreign.toArray());
+    Files.writeString(foreign.get(1).resolve("a.jsonl"), "{\"end\":0}\n");
+    assertThat(team("ours", wide).submit("1", "", foreign.get(1)).exit()).isEqualTo(2);
+
+    String issues = "/v1/suites/ours/issues";
+    String issue = issues + "/" + read(issues, token).at("/issues/0/id").asText();
+    var paths = new ArrayList<>(List.of(issues, issue, issue + "/origin", "/v1/batches/ours-1"));
+    Stream.of("", "/digest", "/digest.md", "/gate?line=ours")
+        .forEach(view -> paths.add("/v1/batches/ours-1/checks/ours" + view));
+    for (String path : paths) {
+      assertThat(send(0, "GET", path, token, "").is(200).text())
+          .as(path)
+          .contains("(hidden)")
+          .doesNotContain("secret");
+    }
+    assertThat(send(0, "GET", "/v1/batches/ours-1/verdicts", token, "").is(403).text())
+        .doesNotContain("secret");
+    String digest = "/v1/batches/ours-1/checks/ours/digest";
+    JsonNode whole = read(digest, cluster.credentials().token(Role.READ));
+    for (String field : List.of("gate", "short", "runs", "failed")) {
+      assertThat(read(digest, token).get(field)).isEqualTo(whole.get(field));
+    }
+    assertThat(ours.submit("1", "").exit()).isOne();
+  }
+
+  @Test
   void aTarOfRunsIsNotCheckedAgainstAForeignSuite() throws Exception {
     String token = create("own-tar", "--role=write", "--prefix=own");
     var tar = new ByteArrayOutputStream();

@@ -109,6 +109,19 @@ class WebhooksTest {
   }
 
   @Test
+  void aHookWithAPrefixHearsNoOtherRunsName() throws Exception {
+    Team team = team("ours");
+    add(team, "ours", "--prefix=ours", "--events=issue.reported");
+
+    assertThat(team.night("1", "x", team("secret").runs("y").getFirst()).exit()).isOne();
+
+    Eventually.holds("both issues", () -> taken("ours").size() == 2);
+    assertThat(taken("ours"))
+        .map(it -> it.json.at("/data/symptoms/0/run").asText().split("-")[0])
+        .containsExactlyInAnyOrder("ours", "(hidden)");
+  }
+
+  @Test
   void aBatchEndsOnlyWithItsDeclaredSize() throws Exception {
     Team team = team("sized");
     add(team, "ends", "--prefix=sized");

@@ -7,7 +7,6 @@ import io.cutcheck.view.issues.Issue;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
  * A summary of one batch's verdicts for one suite, with the problems first. Counts are always
@@ -176,28 +175,6 @@ public record BatchDigest(
         found,
         notices,
         rows,
-        some,
-        costs);
-  }
-
-  /** For a reader who may know only some names. A line's nights may be anybody's. */
-  public BatchDigest showingOnly(Predicate<String> known) {
-    return new BatchDigest(
-        batch,
-        suite,
-        runs,
-        running,
-        failed,
-        doubtful,
-        passed,
-        ungrouped,
-        Issue.shown(since, known),
-        shortfall,
-        gate,
-        tags,
-        issues.stream().map(issue -> issue.showingOnly(known)).toList(),
-        notices,
-        queries,
         some,
         costs);
   }

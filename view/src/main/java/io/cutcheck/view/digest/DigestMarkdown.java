@@ -262,7 +262,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
     boolean linked = !site.isEmpty() && !List.of("rejected", "unchecked").contains(group.kind());
     String names =
         group.runs().stream()
-            .map(run -> linked ? link(run, query) : code(run))
+            .map(run -> linked && !Issue.HIDDEN.equals(run) ? link(run, query) : code(run))
             .collect(joining(", ", "", group.count() > group.runs().size() ? ", ..." : ""));
     String key = group.key().isEmpty() ? "" : ", " + code(group.key());
     String issue = group.issue() == null ? "" : " (issue " + code(group.issue()) + ")";

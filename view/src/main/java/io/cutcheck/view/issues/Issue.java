@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.net.URLEncoder;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * The failures that have one cause, over all the nights that are kept, as of the last of them.
@@ -65,30 +64,6 @@ public record Issue(
         merged);
   }
 
-  /** For a reader who may know only some names of batches and runs. */
-  public Issue showingOnly(Predicate<String> known) {
-    return new Issue(
-        id,
-        state,
-        escalating,
-        alarming,
-        muted,
-        note,
-        mutedBy,
-        owners,
-        runs,
-        shown(firstSeen, known),
-        shown(lastSeen, known),
-        symptoms.stream().map(it -> it.showingOnly(known)).toList(),
-        nights.stream().map(it -> new Night(shown(it.batch, known), it.failed, it.runs)).toList(),
-        merged);
-  }
-
-  /** The name, which may be null, or else {@link #HIDDEN}. */
-  public static String shown(String name, Predicate<String> known) {
-    return name == null || known.test(name) ? name : HIDDEN;
-  }
-
   /** Whether the last night or the one before has it. */
   @JsonIgnore
   public boolean isRecent() {
@@ -109,12 +84,7 @@ public record Issue(
       String firstSeen,
       String run,
       String suite,
-      boolean variant) {
-    private Symptom showingOnly(Predicate<String> known) {
-      return new Symptom(
-          question, key, runs, shown(firstSeen, known), shown(run, known), suite, variant);
-    }
-  }
+      boolean variant) {}
 
   /** So many of a batch's runs had the issue. */
   public record Night(String batch, int failed, int runs) {}

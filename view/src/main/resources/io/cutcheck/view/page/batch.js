@@ -4,7 +4,7 @@ import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
 import { copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
-import { issuesOfBatch } from 'page/issues.js';
+import { HIDDEN, issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { coverage, peakSpread } from 'page/spread.js';
 import { gateNote, kindOfBatch, loadResults, shortNote, suiteTabs, worstOf } from 'page/standing.js';
@@ -20,7 +20,7 @@ function quietTitle(row, { runs, running, short }) {
   return running || short ? 'No trouble so far' : 'No trouble';
 }
 
-const runLink = (batch, ...segments) => inBatch(!saved && batch, link('runs', ...segments));
+const runLink = (batch, ...segments) => segments[0] !== HIDDEN && inBatch(!saved && batch, link('runs', ...segments));
 
 function queryCard(row, digest, expand) {
   const warned = row.groups.reduce((sum, g) => sum + (g.kind === 'warned' ? g.count : 0), 0);

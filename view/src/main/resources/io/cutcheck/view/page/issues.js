@@ -15,7 +15,7 @@ const kindOf = ({ alarming, muted, state }) =>
   (alarming ? 'failed' : muted ? 'muted' : state === 'gone' ? 'passed' : 'warned');
 const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) => question))];
 /** What the node calls a batch or a run that the token may not read. */
-const HIDDEN = '(hidden)';
+export const HIDDEN = '(hidden)';
 const batchLink = (batch) => html('a', { href: batch !== HIDDEN && link('batches', batch) }, batch);
 const exampleLink = ({ run, suite, question, runs }, { nights }) => html('a.chip.example',
   { href: run !== HIDDEN && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);

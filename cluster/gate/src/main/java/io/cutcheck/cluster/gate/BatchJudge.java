@@ -14,9 +14,11 @@ import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Holds one count of a batch against the records, as one gate does or as all of its gates do. */
 final class BatchJudge {
@@ -59,13 +61,25 @@ final class BatchJudge {
     return new GateRow(since, ownLine == null ? asked.nightsOf() : null, readOnly);
   }
 
-  /** The reader's own options count until a token that may write has gated the batch. */
+  /**
+   * With every issue that another gate fails on. The reader's own options count until a token that
+   * may write has gated the batch.
+   */
   DigestService.Judged gravest(GateRow own, Baseline asked) throws Unavailable {
     var gates = new ArrayList<>(records.gates());
     if (gates.stream().allMatch(GateRow::readOnly)) {
       gates.addFirst(own);
     }
-    return Collections.max(answers(gates, asked), GRAVITY).judged();
+    List<Answer> answers = answers(gates, asked);
+    Answer gravest = Collections.max(answers, GRAVITY);
+    List<NightComparison> others =
+        answers.stream()
+            .filter(it -> !it.gate().equals(gravest.gate()) && !it.gate().readOnly())
+            .map(it -> it.judged().gate())
+            .filter(Gate::hasUnexcused)
+            .map(Gate::answer)
+            .toList();
+    return others.isEmpty() ? gravest.judged() : by(gravest.gate(), asked, others);
   }
 
   /** The options of the gate that readers would miss least; null while there is room for more. */
@@ -86,6 +100,11 @@ final class BatchJudge {
   }
 
   DigestService.Judged by(GateRow gate, Baseline asked) throws Unavailable {
+    return by(gate, asked, List.of());
+  }
+
+  private DigestService.Judged by(GateRow gate, Baseline asked, List<NightComparison> others)
+      throws Unavailable {
     Baseline baseline = asked.within(counted.row());
     if (ownLine == null && !Objects.equals(gate.line(), baseline.nightsOf())) {
       baseline = new Baseline(null, gate.line(), null);
@@ -96,18 +115,20 @@ final class BatchJudge {
             : catalog
                 .readRecent(new ReadRecords(suite, baseline.nightsOf(), counted.row().id()))
                 .nights();
-    return judge(baseline, Optional.ofNullable(gate.since()), nights);
+    return judge(baseline, Optional.ofNullable(gate.since()), nights, others);
   }
 
-  private DigestService.Judged judge(Baseline baseline, Optional<Night> since, List<Night> nights) {
+  private DigestService.Judged judge(
+      Baseline baseline, Optional<Night> since, List<Night> nights, List<NightComparison> others) {
     Optional<Shortfall> shortfall =
         BatchSize.shortfall(counted.row(), counted.failures().size(), nights.reversed().stream());
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
     Gate gate = Gate.of(tonight, nights, since, known);
-    List<Issue> issues =
-        QuestionOwners.of(counted.digest()).assign(gate.answer().issues(), gate.answer());
+    List<NightComparison> answers =
+        Stream.concat(Stream.of(gate.answer()), others.stream()).toList();
+    List<Issue> issues = issuesOf(answers);
     var judgement =
         new Judgement(
             BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),
@@ -132,6 +153,19 @@ final class BatchJudge {
                     .limit(MOST_ISSUES)
                     .toList(),
                 gate.answer()::shownIssueOf);
-    return new DigestService.Judged(counted, used, known, gate, digest);
+    return new DigestService.Judged(counted, used, known, gate, answers, digest);
+  }
+
+  /** The first answer's, but each as alarming as any answer finds it. */
+  private List<Issue> issuesOf(List<NightComparison> answers) {
+    var byId = new LinkedHashMap<String, Issue>();
+    for (NightComparison answer : answers) {
+      for (Issue issue : QuestionOwners.of(counted.digest()).assign(answer.issues(), answer)) {
+        if (issue.alarming() || answer.equals(answers.getFirst())) {
+          byId.merge(issue.id(), issue, (first, later) -> first.alarming() ? first : later);
+        }
+      }
+    }
+    return byId.values().stream().sorted(NightComparison.MOST_URGENT_FIRST).toList();
   }
 }

@@ -34,9 +34,18 @@ public final class DigestService {
   /** A batch's row names the block that last changed anything of it. */
   private record Key(long batchId, long changed, BatchHead.Version version, int names) {}
 
-  /** A batch, held against its baseline. */
+  /**
+   * A batch, held against its baseline.
+   *
+   * @param answers that gate's, and then those of the batch's other gates that are shown with it
+   */
   record Judged(
-      Counted counted, Baseline baseline, KnownIssues known, Gate gate, BatchDigest digest) {}
+      Counted counted,
+      Baseline baseline,
+      KnownIssues known,
+      Gate gate,
+      List<NightComparison> answers,
+      BatchDigest digest) {}
 
   private final Catalog catalog;
   private final SuiteSource suites;
@@ -116,7 +125,7 @@ public final class DigestService {
     NightComparison answer = judged.gate.answer();
     List<GateReport.Excuse> excused =
         answer.prints().stream()
-            .filter(print -> !answer.isAlarming(print))
+            .filter(print -> judged.answers.stream().noneMatch(it -> it.isAlarming(print)))
             .map(
                 print -> {
                   String id = answer.shownIssueOf(print);

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.view.digest.BatchDigest;
 import java.util.List;
 
@@ -21,12 +20,11 @@ public record GateReport(BatchDigest digest, String markdown, List<Excuse> excus
       String question, String key, String issue, boolean muted, String note, String link) {}
 
   /**
-   * Only names and text change, so the gate's answer can't.
+   * With the digest as its reader may see it.
    *
    * @param owner null, or whose issues the text lists
    */
-  public GateReport shownTo(Prefixes readable, String owner, String site) {
-    BatchDigest shown = digest.showingOnly(readable::cover);
+  public GateReport showing(BatchDigest shown, String owner, String site) {
     return new GateReport(shown, shown.markdown(site, owner), excused, night);
   }
 }

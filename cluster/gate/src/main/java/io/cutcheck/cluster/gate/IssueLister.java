@@ -102,10 +102,7 @@ final class IssueLister {
         known,
         all,
         QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all)
-            .stream()
-            .map(issue -> issue.showingOnly(readable::cover))
-            .toList(),
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all),
         versions,
         heads.stream()
             .map(BatchHead::row)
@@ -134,8 +131,10 @@ final class IssueLister {
         new Marks(
             new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (BatchHead.Version version : latest.versionsOf(suite)) {
-      Gate gate = digests.judge(latest.row(), version, Baseline.NONE, 0).gate();
-      gates.addAll(gate.answer().marks());
+      digests
+          .judge(latest.row(), version, Baseline.NONE, 0)
+          .answers()
+          .forEach(answer -> gates.addAll(answer.marks()));
     }
     if (Baseline.of(latest.row()).nightsOf() != null) {
       return gates;

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  */
 final class NightComparison {
   private static final int MOST_SYMPTOMS = 24;
-  private static final Comparator<Issue> MOST_URGENT_FIRST =
+  static final Comparator<Issue> MOST_URGENT_FIRST =
       Comparator.<Issue, Boolean>comparing(issue -> !issue.alarming())
           .thenComparing(Issue::muted)
           .thenComparingInt(issue -> Issue.STATES.indexOf(issue.state()))

@@ -99,6 +99,23 @@ class StoredGatesTest {
   }
 
   @Test
+  void twoGatesThatFailForDifferentIssuesAreBothShown() throws Exception {
+    played.add("mon", 10, "hn");
+    played.gate("mon", MAIN);
+    played.add("trial", 10, "nh");
+    played.add("tue", 5, "hn");
+    played.add("tue", 5, "nh");
+    assertThat(played.gate("tue", MAIN)).isOne();
+    assertThat(played.gate("tue", new Baseline(null, null, "trial"))).isOne();
+
+    GateReport shown = played.batches.digests().report("tue", "s", Baseline.NONE, 0, "");
+
+    assertThat(shown.digest().issues()).hasSize(2).allMatch(Issue::alarming);
+    assertThat(shown.digest().gate().news()).isEqualTo(2);
+    assertThat(shown.excused()).isEmpty();
+  }
+
+  @Test
   void aReadersLineDoesNotSoftenAGateThatHadNone() throws Exception {
     played.night("mon", 10).gate("mon", MAIN);
     assertThat(played.night("tue", 10).gate("tue", Baseline.NONE)).isOne();

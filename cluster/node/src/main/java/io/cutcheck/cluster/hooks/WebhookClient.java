@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.WebhookSecret;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.reports.ForeignNames;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -29,7 +30,7 @@ final class WebhookClient implements AutoCloseable {
   Optional<String> post(HookRow hook, Outbox.Delivery delivery, Instant now)
       throws InterruptedException {
     String body =
-        "slack".equals(hook.format()) ? forSlack(delivery.event()) : plain(delivery.event());
+        "slack".equals(hook.format()) ? forSlack(delivery.event()) : plain(delivery.event(), hook);
     // Ids can come again in a cluster that is restored from a backup, but then not with the same
     // body.
     String id =
@@ -58,11 +59,11 @@ final class WebhookClient implements AutoCloseable {
     }
   }
 
-  private static String plain(HookEvent event) {
+  private static String plain(HookEvent event, HookRow hook) {
     return HttpJson.MAPPER
         .createObjectNode()
         .put("type", event.type())
-        .set("data", event.data())
+        .putPOJO("data", new ForeignNames(hook.prefixes()).hiddenIn(event.data()))
         .toString();
   }
 

@@ -34,8 +34,8 @@ public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clo
   private void delete(HttpCall call) throws IOException, InterruptedException {
     Optional<OrderRow.Tally> tally =
         carryOut(call, OrderRow.Kind.DELETE, null).map(OrderRow::tally);
-    call.reply(
-        200,
+    GateRoutes.reply(
+        call,
         HttpJson.MAPPER
             .createObjectNode()
             .put("deleted", tally.map(OrderRow.Tally::done).orElse(0))

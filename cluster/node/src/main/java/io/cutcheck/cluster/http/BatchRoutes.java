@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
+import io.cutcheck.cluster.gate.VerdictPage;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -33,23 +34,29 @@ record BatchRoutes(BatchService batches) {
     String suite = call.nameParameter("suite").orElse(null);
     String after = call.nameParameter("after").orElse(null);
     int limit = call.limit(Integer.MAX_VALUE);
-    call.reply(200, batches.verdicts().page(call.name("batch"), suite, after, limit));
+    VerdictPage page = batches.verdicts().page(call.name("batch"), suite, after, limit);
+    // Pages and comparisons go by the names, so none can be hidden.
+    if (!page.runs().stream().allMatch(run -> call.caller().prefixes().cover(run.run()))) {
+      throw new HttpProblem(403, page.batch() + " has runs that this token may not read");
+    }
+    GateRoutes.reply(call, page);
   }
 
   private void failed(HttpCall call) throws IOException {
-    call.reply(200, Map.of("failed", batches.failed(call.name("batch"), call.name("suite"))));
+    GateRoutes.reply(
+        call, Map.of("failed", batches.failed(call.name("batch"), call.name("suite"))));
   }
 
   private void stop(HttpCall call) throws IOException {
     batches.stop(call.asSent(), call.name("batch"));
-    call.reply(200, batches.describe(call.name("batch"), 0));
+    GateRoutes.reply(call, batches.describe(call.name("batch"), 0));
   }
 
   private void list(HttpCall call) throws IOException {
     Prefixes prefix = call.listedPrefixes();
     int limit = call.limit(Integer.MAX_VALUE);
-    call.reply(
-        200,
+    GateRoutes.reply(
+        call,
         Map.of("batches", batches.list(prefix, time(call, "since"), time(call, "before"), limit)));
   }
 
@@ -64,7 +71,7 @@ record BatchRoutes(BatchService batches) {
   }
 
   private void describe(HttpCall call) throws IOException {
-    call.reply(200, batches.describe(call.name("batch"), call.limit(Integer.MAX_VALUE)));
+    GateRoutes.reply(call, batches.describe(call.name("batch"), call.limit(Integer.MAX_VALUE)));
   }
 
   /** A misspelt field is refused, since the batch would then pass without what it meant to say. */
@@ -97,6 +104,6 @@ record BatchRoutes(BatchService batches) {
 
   private void summary(HttpCall call) throws IOException, InterruptedException {
     int limit = call.limit(Integer.MAX_VALUE);
-    call.reply(200, batches.summary(call.name("batch"), call.name("suite"), limit));
+    GateRoutes.reply(call, batches.summary(call.name("batch"), call.name("suite"), limit));
   }
 }

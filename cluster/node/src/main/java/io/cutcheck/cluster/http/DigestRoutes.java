@@ -9,6 +9,7 @@ import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.GateReport;
 import io.cutcheck.cluster.hooks.HookEvents;
+import io.cutcheck.cluster.reports.ForeignNames;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
@@ -21,7 +22,7 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private static final int LARGEST_NIGHT = 4 << 20;
 
   void addTo(Routes routes) {
-    routes.get(CHECK + "/digest", answering(call -> call.reply(200, digest(call))));
+    routes.get(CHECK + "/digest", answering(call -> GateRoutes.reply(call, digest(call))));
     routes.get(CHECK + "/digest.md", answering(this::markdown));
     routes.get(CHECK + "/results", answering(this::results));
     routes.get(CHECK + "/gate", answering(this::report));
@@ -32,19 +33,20 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private BatchDigest digest(HttpCall call) throws IOException, InterruptedException {
     return batches
         .digests()
-        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call))
-        .showingOnly(call.caller().prefixes()::cover);
+        .digest(call.name("batch"), call.name("suite"), baseline(call), names(call));
   }
 
   private void markdown(HttpCall call) throws IOException, InterruptedException {
     call.reply(
         200,
         "text/markdown; charset=utf-8",
-        digest(call).markdown(site, call.parameter("owner").orElse(null)).getBytes(UTF_8));
+        shown(call, digest(call))
+            .markdown(site, call.parameter("owner").orElse(null))
+            .getBytes(UTF_8));
   }
 
   private void results(HttpCall call) throws IOException, InterruptedException {
-    call.reply(200, batches.digests().results(call.name("batch"), call.name("suite")));
+    GateRoutes.reply(call, batches.digests().results(call.name("batch"), call.name("suite")));
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
@@ -75,8 +77,9 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   }
 
   private void reply(HttpCall call, GateReport report) throws IOException {
-    call.reply(
-        200, report.shownTo(call.caller().prefixes(), call.parameter("owner").orElse(null), site));
+    GateRoutes.reply(
+        call,
+        report.showing(shown(call, report.digest()), call.parameter("owner").orElse(null), site));
   }
 
   private void record(HttpCall call) throws IOException {
@@ -84,7 +87,13 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
     if (night == null) {
       throw new HttpProblem(400, "the body must be the night that GET .../gate has given");
     }
-    call.reply(200, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
+    GateRoutes.reply(
+        call, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
+  }
+
+  /** Names are hidden before a text is made of them. */
+  private static BatchDigest shown(HttpCall call, BatchDigest digest) {
+    return new ForeignNames(call.caller().prefixes()).hiddenIn(digest);
   }
 
   private static int names(HttpCall call) {

@@ -5,6 +5,8 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.GateProblem;
 import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.reports.ForeignNames;
+import java.io.IOException;
 import java.net.URI;
 
 /** The calls that read batches and issues, and those that declare, record, mute and merge. */
@@ -17,6 +19,11 @@ public final class GateRoutes {
     new BatchRoutes(batches).addTo(routes);
     new DigestRoutes(batches, catalog, self.toString().replaceFirst("/$", "")).addTo(routes);
     new IssueRoutes(batches.issues()).addTo(routes);
+  }
+
+  /** Every answer about a batch or an issue leaves through here. */
+  static void reply(HttpCall call, Object answer) throws IOException {
+    call.reply(200, new ForeignNames(call.caller().prefixes()).hiddenIn(answer));
   }
 
   /** Answers the gate's problems with their statuses. */

@@ -22,14 +22,14 @@ record IssueRoutes(IssueService issues) {
         LIST,
         answering(
             call ->
-                call.reply(
-                    200, issues.list(suite(call), call.caller().prefixes(), call.limit(500)))));
+                GateRoutes.reply(
+                    call, issues.list(suite(call), call.caller().prefixes(), call.limit(500)))));
     routes.listing(
         ONE,
         answering(
             call ->
-                call.reply(
-                    200,
+                GateRoutes.reply(
+                    call,
                     issues.describe(suite(call), call.name("issue"), call.caller().prefixes()))));
     routes.listing(ONE + "/origin", answering(this::origin));
     routes.put(ONE + "/mute", answering(this::mute));
@@ -40,8 +40,8 @@ record IssueRoutes(IssueService issues) {
 
   private void origin(HttpCall call) throws IOException, InterruptedException {
     int limit = Math.min(MOST_RUNS, call.limit(MOST_RUNS));
-    call.reply(
-        200, issues.origin(suite(call), call.name("issue"), call.caller().prefixes(), limit));
+    GateRoutes.reply(
+        call, issues.origin(suite(call), call.name("issue"), call.caller().prefixes(), limit));
   }
 
   private void mute(HttpCall call) throws IOException, InterruptedException {

@@ -1,0 +1,79 @@
+package io.cutcheck.cluster.reports;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.cutcheck.cluster.common.Prefixes;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.issues.Issue;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Hides the names of runs and batches that a token or a hook may not know. Anybody's runs may be in
+ * its batch, and anybody's batches in its line. Only names change, so no count or verdict can.
+ */
+public record ForeignNames(Prefixes own) {
+  /** The fields whose texts are such names, alone or in lists. */
+  private static final Set<String> FIELDS =
+      Set.of(
+          "batch",
+          "since",
+          "first_seen",
+          "last_seen",
+          "run",
+          "runs",
+          "some",
+          "kept",
+          "pinned",
+          "warned",
+          "unchecked",
+          "set_aside",
+          "partly_confirmed_runs");
+
+  /** What stands among runs, and is nobody's name. */
+  private static final Pattern NAMELESS = Pattern.compile("logs\\+.*|forced\\+rebuild");
+
+  private static final Pattern IN_A_REJECTION =
+      Pattern.compile("(?<=^the name )[\\w.:@-]+(?= has other logs)");
+
+  /** An answer that is about to be written as JSON. */
+  public Object hiddenIn(Object answer) {
+    return own.equals(Prefixes.ANY) ? answer : hide(HttpJson.MAPPER.valueToTree(answer), false);
+  }
+
+  public BatchDigest hiddenIn(BatchDigest digest) {
+    return own.equals(Prefixes.ANY)
+        ? digest
+        : HttpJson.MAPPER.convertValue(hiddenIn((Object) digest), BatchDigest.class);
+  }
+
+  private JsonNode hide(JsonNode node, boolean isName) {
+    if (node.isTextual()) {
+      String text = node.asText();
+      return TextNode.valueOf(
+          isName ? shown(text) : IN_A_REJECTION.matcher(text).replaceAll(it -> shown(it.group())));
+    }
+    if (node instanceof ArrayNode list) {
+      for (int i = 0; i < list.size(); i++) {
+        // An object in a list of runs has fields of its own.
+        list.set(i, hide(list.get(i), isName && list.get(i).isTextual()));
+      }
+    }
+    for (var field : node.properties()) {
+      if (!"tags".equals(field.getKey())) {
+        field.setValue(hide(field.getValue(), isName || FIELDS.contains(field.getKey())));
+      }
+    }
+    if (node.get("warnings") instanceof ObjectNode byRun) {
+      byRun.properties().removeIf(it -> !own.cover(it.getKey()));
+    }
+    return node;
+  }
+
+  private String shown(String name) {
+    return own.cover(name) || NAMELESS.matcher(name).matches() ? name : Issue.HIDDEN;
+  }
+}
