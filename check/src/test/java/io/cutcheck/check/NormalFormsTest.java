@@ -37,6 +37,15 @@ class NormalFormsTest {
         LongStream.range(0, RUNS), seed -> compare(RandomRuns.withHistory(seed, 3, 10), queries));
   }
 
+  @Test
+  void aTrueInAConditionTooLongToRebuildLeavesTheOthersInPlace() {
+    String condition = "true" + " and p.x > 0".repeat(200);
+    String query =
+        "possibly any(count(%s for k in p.log) < len(p.log) for p in procs)".formatted(condition);
+    LongStream.range(0, RUNS)
+        .forEach(seed -> compare(RandomRuns.withHistory(seed, 3, 10), List.of(query)));
+  }
+
   private static void compare(RandomRun logs, List<String> queries) {
     Trace trace = logs.trace();
     BruteForce truth = new BruteForce(trace);

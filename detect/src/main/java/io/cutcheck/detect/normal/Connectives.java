@@ -42,10 +42,11 @@ public final class Connectives {
   static Expr and(List<Expr> operands, Span span) {
     List<Expr> kept = new ArrayList<>();
     for (Expr operand : Lists.flatMap(operands, it -> conjuncts(it))) {
-      if (operand instanceof Expr.BooleanLiteral) {
+      if (!(operand instanceof Expr.BooleanLiteral it)) {
+        add(operand, kept);
+      } else if (!it.value()) {
         return operand;
       }
-      add(operand, kept);
     }
     return switch (kept.size()) {
       case 0 -> new Expr.BooleanLiteral(true, span);
