@@ -16,9 +16,11 @@ import corpus
 import decks
 import expiry
 import figures
+import gate_statements  # noqa: F401 (the same)
 import hook_receiver
 import lab
 import large_runs
+import loss_statements  # noqa: F401 (the same)
 import protocol
 import races
 import recipes

@@ -1,11 +1,11 @@
 """The rules for teams and for the archive must pass a sound record, and catch each way of breaking them. The judge must name only listed promises."""
+import itertools
 import unittest
 
-import archive_rules  # noqa: F401
 import checker
+import figures  # noqa: F401 (it imports every module whose rules judge a record)
 import judge
 import race_rules
-import team_rules  # noqa: F401
 from history import History
 
 RULES = [rule for rule in checker.PROMISES if rule.__module__ != "checker"]
@@ -34,6 +34,7 @@ def counted(runs):
 
 
 SOUND = {
+    "hook": dict(op="add_hook", status=201),
     "early": dict(op="gate", batch="trial", stores=False, status=200, **saying(3)),
     **night("trial", ["x"], 1, role="base"), **delivery("trial", "issue.reported"),
     **night("first", ["x"], 1), **delivery("first", "issue.reported"),
@@ -85,22 +86,34 @@ BREACHES = {
 }
 
 
-def broken_by(changed=None, change=None):
+def history(changed=None, change=None, strict=False):
     entries = [dict(entry, start=at, end=at + 0.5) | (change if name == changed else {}) for at, (name, entry) in enumerate(SOUND.items())]
-    return {rule.__name__ for rule in RULES if list(rule(History(entries, {})))}
+    return History([dict(op="strict")] * strict + entries, {})
+
+
+def broken_by(*breach, strict):
+    return {rule.__name__ for rule in RULES if list(rule(history(*breach, strict=strict)))}
 
 
 class FurtherRulesTest(unittest.TestCase):
     def test_a_sound_record_breaks_none(self):
-        self.assertEqual(broken_by(), set())
-        self.assertEqual(broken_by("either", counted(0)), set())
+        for strict in False, True:
+            self.assertEqual(broken_by(strict=strict), set())
+            self.assertEqual(broken_by("either", counted(0), strict=strict), set())
+
+    def test_a_sound_record_tries_each(self):
+        self.assertEqual([rule.__name__ for rule in RULES if not history().calls(*rule.tried_by)], [])
+
+    def test_no_rule_hides_behind_the_name_of_another(self):
+        names = [rule.__name__ for rule in checker.PROMISES]
+        self.assertCountEqual(names, set(names))
 
     def test_each_can_be_broken(self):
         self.assertEqual(set(BREACHES), {rule.__name__ for rule in RULES})
         for rule, breaches in BREACHES.items():
-            for breach in breaches:
-                with self.subTest(rule, breach=breach):
-                    self.assertIn(rule, broken_by(*breach))
+            for breach, strict in itertools.product(breaches, (False, True)):
+                with self.subTest(rule, breach=breach, strict=strict):
+                    self.assertIn(rule, broken_by(*breach, strict=strict))
 
 
 class JudgeTest(unittest.TestCase):
