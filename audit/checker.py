@@ -1,6 +1,7 @@
 """The rules for a record whose clients mostly use a name once. A rule yields what broke it: a sentence, and the entry."""
 import collections
 
+import flaws
 from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled, verdicts_of
 from corpus import ad_hoc_key
 from history import FOREVER, SUCCEEDED
@@ -11,13 +12,8 @@ PROMISES = []
 
 GAVE_UP, SUBMITS_PATIENCE_SECONDS = 4, 60
 
-# By docs/operations.md, a node needs this long to hand its work over.
-STOP_SECONDS = 30
-
 # The exit code of a node at its crash point, and how long after that fault the supervisor may notice it.
 HALTED, NOTICE_SECONDS = 137, 10
-
-IN_FULL, LESS = "confirmed in full", ("confirmed in part", "not confirmed")
 
 ANSWERS = {
     "put_suite": {200, 201, 409},
@@ -211,11 +207,8 @@ def broken_logs_are_rejected(history):
         elif upload["status"] == 422 and sample["kind"] != "broken" and upload["whole"]:
             yield "sound logs were rejected", upload
         elif upload["status"] == 422 and upload["whole"]:
-            problems = upload.get("reply", {}).get("rejected", [])
-            if sample["truth"]["rejected"] not in [problem.get("code") for problem in problems]:
-                yield "the planted problem is not among the reasons", upload
-            elif any(problems != report["rejected"] for report in sample["reports"].values()):
-                yield "the reasons are not those of a local check", upload
+            if flaw := flaws.of_rejection(upload, sample["truth"]["rejected"], [report["rejected"] for report in sample["reports"].values()]):
+                yield flaw, upload
 
 
 @promise(6, 49, 62, 65, 69)
@@ -319,16 +312,10 @@ def held_has_a_confirmed_witness(history):
 @promise(26)
 def decided_verdicts_are_certified(history):
     for call, run, question, verdict in _final_sightings(history):
-        if call["op"] == "summary" or verdict.get("status") not in ("held", "never_held", "avoidable", "measured"):
-            continue
-        if not (words := verdict.get("certified")):
-            yield f"{run} {question} does not say what the independent checker confirmed", call
-        elif history.strict and words != IN_FULL:
-            # Only the proof of a long search may be beyond the checker.
+        if call["op"] != "summary" and verdict.get("status") in flaws.DECIDED:
             searched = any(sample["kind"] in ("hot", "wall") for sample in history.candidates(run))
-            by_witness = verdict["status"] == "held" and verdict["query"].startswith("possibly")
-            if by_witness or not searched or not words.startswith(LESS):
-                yield f"{run} {question} is only {words}", call
+            if flaw := flaws.of_certification(verdict, searched, history.strict):
+                yield f"{run} {question} {flaw}", call
 
 
 @promise(5, 15, 24, 117)
@@ -489,19 +476,8 @@ def submit_answers_as_check_does(history):
 @promise(55, 115)
 def replies_follow_the_contract(history):
     for call in history.calls(*ANSWERS):
-        if call["status"] not in ANSWERS[call["op"]] | {0, 503}:
-            yield "the contract has no such answer to this call", call
-        elif "unreadable" in call:
-            yield "the body can't be read", call
-        elif call.get("item"):  # One run of many has no headers of its own.
-            if call["status"] >= 400 and not call["reply"].get("problem"):
-                yield "a run was refused without a reason", call
-        elif call["status"] >= 400 and not call.get("Content-Type", "").startswith("application/problem+json"):
-            yield "an error that is not a problem document", call
-        elif call["status"] == 503 and "Retry-After" not in call:
-            yield "503 without Retry-After", call
-        elif call["op"] == "ask" and call["status"] == 200 and "Location" not in call:
-            yield "an ad-hoc verdict without a Location", call
+        if flaw := flaws.of_reply(call, ANSWERS[call["op"]]):
+            yield flaw, call
 
 
 @promise(1, 99, tried_by="outage")
@@ -552,8 +528,8 @@ def a_node_whose_disk_hangs_gives_up_its_jobs(history):
 def a_graceful_stop_ends_in_time(history):
     """That it loses nothing is for the other promises to say."""
     for stop in history.calls("graceful_stop"):
-        if stop["end"] - stop["start"] > STOP_SECONDS:
-            yield f"{stop['machine']} took {stop['end'] - stop['start']:.0f} s to stop", stop
+        if flaw := flaws.of_stop(stop):
+            yield flaw, stop
 
 
 @promise(92, tried_by="second_cluster displacement")
@@ -641,8 +617,8 @@ def a_full_disk_says_so(history):
 @promise(1, 76, tried_by="census", flipped_bits=79, unread_damage=79)
 def copies_are_on_disk(history):
     for census in history.calls("census"):
-        if census["short"]:
-            yield f"runs with fewer than {census['wanted']} good copies {census['when']}", census
+        if flaw := flaws.of_census(census):
+            yield flaw, census
 
 
 @promise(80, 100, tried_by="lab", power_loss_of_all=101)

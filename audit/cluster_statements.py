@@ -243,7 +243,7 @@ def _keys(value, path=""):
     return {key for name, inner in value.items() for key in {f"{path}.{name}", *_keys(inner, f"{path}.{name}")}} if isinstance(value, dict) else set()
 
 
-@tries(25)
+@tries(25, 114)
 def earlier_versions(bench):
     """Needs --older."""
     @functools.cache

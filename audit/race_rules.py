@@ -11,6 +11,7 @@ import functools
 import itertools
 import math
 
+import flaws
 from race_clients import answered, version_of
 from race_nights import DESCRIPTION, REJECTED
 from race_samples import BROKEN, CORE, FIXED, LONG, QUESTIONS, SOUND, TEXTS, state_at, toml
@@ -42,7 +43,7 @@ RULES = {
     "broken logs are rejected, and only those": [7, 13],
     "summaries add up": [61],
     "replies follow the contract": [55],
-    "every job ends": [6, 65, 69, 81],
+    "every job ends": [6, 65, 69, 81, 120],
     "two copies are synced": [1, 2, 49],
     "three copies come back": [76],
     "under_replicated returns to 0": [88, 102],
@@ -52,7 +53,7 @@ RULES = {
     "a call that is repeated is answered in time": [55, 75],
     "no node exits by itself": [74],
     "a flood stops nothing": [74],
-    "a long check ends among small ones": [6, 72],
+    "a long check ends among small ones": [6, 72, 120],
     "a run outlives any one machine": [2],
     "one node's flags lower nothing": [1, 58],
     "a drain is as last acknowledged": [86],
@@ -104,6 +105,9 @@ class RaceRules:
         self.tried[rule] += 1
         if not holds:
             self.findings.append(Finding(rule, sentence, entries))
+
+    def forbid(self, rule, flaw, entry):
+        self.test(rule, not flaw, flaw, entry)
 
     def _survey(self):
         self.answered_at = {call["call"]: call["end"] for call in self.calls if answered(call)}
@@ -202,8 +206,7 @@ class RaceRules:
         rule = "broken logs are rejected, and only those"
         if status == 422 or sample in BROKEN and status in OK:
             local = self.samples[sample]["reports"].get("quick", {}).get("rejected")
-            planted = status == 422 and sample in [problem.get("code") for problem in reply.get("rejected", ())]
-            self.test(rule, planted and reply["rejected"] == local, f"{sample} got {status}, and not what a local check says", call)
+            self.forbid(rule, flaws.of_rejection(call, sample, [local]), call)
         if status == 409:
             self.saw(("logs", run), set(SOUND + LONG) - {sample}, call)
         if status == 404:
@@ -367,8 +370,9 @@ class RaceRules:
         self.test("verdicts are true", true, f"{name} of {sample} is not {said}", call)
         if name != "endless":
             self.test("reports equal the local ones", dict(verdict, name=name) == wanted, f"{name} of {sample} differs from {wanted}", call)
-        if status in ("held", "never_held", "avoidable", "measured"):
-            self.test("verdicts are certified", verdict.get("certified"), f"{name} of {sample} is not certified", call)
+        if status in flaws.DECIDED:
+            flaw = flaws.of_certification(verdict, searched=sample in LONG)
+            self.test("verdicts are certified", not flaw, f"{name} of {sample} {flaw}", call)
         if status in ("held", "measured") and "logs" in facts:
             cut, logs, value = verdict.get("witness", {}).get("cut", {}), facts["logs"], QUESTIONS[name][2]
             state = cut.keys() == logs.keys() and all(0 <= cut[p] <= len(logs[p]) for p in logs) and state_at(logs, [cut[p] for p in CORE])
@@ -536,16 +540,8 @@ class RaceRules:
             self.test("drained nodes may be destroyed", reply["nodes"] or not reply["may_go"], "nodes may go, though none drains", call)
 
     def _contract(self, call):
-        status = call["status"]
-        if status:
-            faults = [
-                status not in ANSWERS[call["op"]] | {503} and f"{status} is no answer to this call",
-                call.get("unreadable") and "the body is no JSON",
-                status >= 400 and not call.get("Content-Type", "").startswith("application/problem+json") and "an error that is no problem document",
-                status == 503 and "Retry-After" not in call and "503 without Retry-After",
-                status == 200 and call["op"] == "ask" and "Location" not in call and "an ad-hoc verdict without a Location",
-            ]
-            self.test("replies follow the contract", not any(faults), next(filter(None, faults), ""), call)
+        if call["status"]:
+            self.forbid("replies follow the contract", flaws.of_reply(call, ANSWERS[call["op"]]), call)
 
     def _lifetimes(self):
         """Bytes that were sent once and seen twice show that no deletion in between took effect, unless a rebuild brought them back."""
@@ -667,7 +663,7 @@ class RaceRules:
                 self.test("no node exits by itself", op == "fault", f"{entry.get('machine')} exited with {entry.get('code')}", entry)
             if op == "census":
                 rule = entry.get("rule") or ("two copies are synced" if entry["wanted"] == 2 else "three copies come back")
-                self.test(rule, not entry["short"], f"runs have fewer than {entry['wanted']} copies {entry['when']}", entry)
+                self.forbid(rule, flaws.of_census(entry), entry)
             elif op == "health":
                 self.test("under_replicated returns to 0", entry["under_replicated"] == 0, "it did not, with all healed and no load", entry)
             elif op == "progress":
@@ -679,7 +675,7 @@ class RaceRules:
             elif op == "gate":
                 self._gate(entry)
             elif op == "graceful_stop":
-                self.test("a graceful stop takes 30 s at most", entry["end"] - entry["start"] <= 30, f"{entry['machine']} took longer", entry)
+                self.forbid("a graceful stop takes 30 s at most", flaws.of_stop(entry), entry)
             elif op in ("stuck", "fault"):
                 self.test("nodes come back", op == "fault", "a node did not become ready, though every fault had healed", entry)
             elif op == "rebuild":
