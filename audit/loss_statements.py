@@ -1,5 +1,6 @@
 """The trials of statements.py in which a cluster loses more than it can bear. It must say so, and pass nothing that it can't know."""
 import shutil
+import time
 from pathlib import Path
 
 from api import Transport
@@ -7,13 +8,16 @@ from cluster_statements import Cluster
 from gate_statements import FAILING, PASSING, SUITE, Cases, Pipeline, exits, run_files
 from statements import Bench, soon, tar_of, tries
 
+# By docs/promises.md. Until then somebody may put a folder back.
+LOST_AFTER_SECONDS = 300
+
 
 def _folders(cluster: Cluster) -> list[Path]:
     return [Path(node["data"]) for node in cluster.nodes]
 
 
-def _is_whole(cluster: Cluster) -> bool:
-    return soon(lambda: cluster.send(0, "GET", "/v1/cluster")[1].get("replicas", {}).get("under_replicated") == 0, 120)
+def _under_replicated(cluster: Cluster) -> int | None:
+    return cluster.send(0, "GET", "/v1/cluster")[1].get("replicas", {}).get("under_replicated")
 
 
 def _logs(cluster: Cluster, runs: list[str]) -> list[tuple[int, bytes]]:
@@ -27,7 +31,7 @@ def _restored(bench: Bench, from_backup: bool) -> Cases:
         ci.gate("failing", FAILING)
         yield exits("before the copy", 0, ci.gate("tonight", PASSING))
         runs = cluster.send(0, "GET", "/v1/runs")[1]["runs"]
-        yield "all copies are made", _is_whole(cluster), ""
+        yield "all copies are made", soon(lambda: _under_replicated(cluster) == 0, 120), ""
         logs = _logs(cluster, runs)
         ci.call("cluster", "backup", "--out", backup)
         for node, data in enumerate(_folders(cluster)):
@@ -70,7 +74,7 @@ def forcing_a_rebuild(bench: Bench) -> Cases:
     with Cluster(bench, 5) as cluster:
         ci, copies = Pipeline(bench, cluster), bench.path()
         yield exits("before the copy", 0, ci.gate("tonight", PASSING))
-        yield "all copies are made", _is_whole(cluster), ""
+        yield "all copies are made", soon(lambda: _under_replicated(cluster) == 0, 120), ""
         ci.kill_all()
         for node, data in enumerate(_folders(cluster)[:3]):
             shutil.copytree(data, copies / str(node))
@@ -107,12 +111,15 @@ def losing_every_copy(bench: Bench) -> Cases:
             path.write_text("somebody's")
         for path in [path for data in _folders(cluster) for path in data.glob("store/runs/*/*") if tar in path.read_bytes()]:
             path.unlink()
+        started = time.monotonic()
         ci.start_all()
 
         def rejections() -> str:
             return str(cluster.send(0, "GET", "/v1/batches/tonight/checks/nightly")[1].get("rejected"))
 
         yield "its logs get 503", cluster.is_ready() and {status for status, _ in _logs(cluster, ["only"])} == {503}, ""
+        yield "it counts as lacking copies", soon(lambda: _under_replicated(cluster), 60), ""
+        yield "it is not given up early", not soon(lambda: "'lost'" in rejections(), started + LOST_AFTER_SECONDS - time.monotonic()), ""
         yield "its batch lists it as lost", soon(lambda: "'lost'" in rejections(), 120), rejections()
         yield exits("and does not pass", 2, ci.gate_again("tonight"))
         yield "another tar gets 409", (saw := cluster.send(0, "PUT", "/v1/runs/only", tar_of(run_files(0, "new"))))[0] == 409, saw
