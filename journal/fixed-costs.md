@@ -45,6 +45,9 @@ Of the 13%, SHA-256 has 2.4, sockets 2.0, files 1.8 and ciphers 1.1. Lone nodes 
 
 I had hoped for 3% from fewer marking cycles, of which a run has two to five. **No option is worth its line.**
 
+At `801f7b2c` a lone node with one copy needed 5.2 s a run after 14 runs, and three nodes on two cores 7.9, in one trial each. Of the difference, 1.3 s was in TLS, hashes, files and other work outside the check, where no single place had 0.15 s.
+Jobs that had moved and were read again took 0.3. The rest was the same code running slower on shared cores. I found nothing there to take.
+
 ## Fitting
 
 - A query's contradictions with itself depend on its text alone, but were found again for each run, by lexing its parts. That was 2.6 of the 15 ms in the profile, and now happens once.
