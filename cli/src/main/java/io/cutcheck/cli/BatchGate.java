@@ -84,14 +84,15 @@ final class BatchGate {
       throws IOException, InterruptedException {
     ExitCode listed = exit.code();
     var answer = new GateAnswer(client.read(suite, Reference.NONE));
-    // Other shards may still come, but to have checked nothing is no pass.
+    // Other shards may still come, unless it was stopped. To have checked nothing is no pass.
     boolean hasRuns = answer.digest().path("runs").asInt() > 0;
-    exit.add(answer.isOnlyShort() && hasRuns ? ExitCode.OK : answer.code());
+    exit.add(answer.isOnlyShort() && hasRuns && !answer.isStopped() ? ExitCode.OK : answer.code());
     exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
     answer.shortfall().ifPresent(this::say);
     if (hasRuns && exit.code() != listed && exit.code() != ExitCode.OK) {
       say("the batch has runs that did not pass, and are not listed, as when they have expired");
+      answer.unreached().forEach(question -> say(question + " held in no run"));
       answer.digest().path("notices").forEach(notice -> say(notice.path("key").asText()));
     }
     return answer.digest();

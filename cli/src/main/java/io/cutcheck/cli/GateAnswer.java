@@ -67,6 +67,10 @@ final class GateAnswer {
     return BatchState.SHORT.word().equals(digest().at("/gate/state").asText());
   }
 
+  boolean isStopped() {
+    return digest().at("/short/stopped").asBoolean();
+  }
+
   /** A sentence, if the batch is short. */
   Optional<String> shortfall() {
     return Optional.ofNullable(digest().at("/short/message").textValue())

@@ -24,11 +24,6 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
   }
 
   @Override
-  public void judgeAsBatch() {
-    attachment.judgeAsBatch();
-  }
-
-  @Override
   public void addFailure(String run, Throwable failure) {
     attachment.addFailure(run);
   }

@@ -22,9 +22,6 @@ final class ResultPrinter implements Batch.Listener {
     /** A run that a cluster has stored, with its verdicts so far. Nobody waits for the rest. */
     default void addStored(RunResult result) throws IOException {}
 
-    /** The runs will be a whole batch. */
-    default void judgeAsBatch() {}
-
     /** The tool failed on a run, which so has no result. */
     default void addFailure(String run, Throwable failure) throws IOException {}
 
@@ -81,10 +78,14 @@ final class ResultPrinter implements Batch.Listener {
     tags = source;
   }
 
-  /** Says that the runs are a whole batch, which is judged as one even if it has a single run. */
-  synchronized void judgeAsBatch() {
-    judgesCoverage = true;
-    sinks.forEach(Sink::judgeAsBatch);
+  /**
+   * Says that the runs stand for a batch, which must reach what is expected sometimes even if it
+   * has a single run.
+   *
+   * @param whole whether they are all its runs. If not, only the cluster knows what it has reached
+   */
+  synchronized void judgeAsBatch(boolean whole) {
+    judgesCoverage = whole;
   }
 
   @Override

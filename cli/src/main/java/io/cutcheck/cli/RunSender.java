@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.BatchUploader;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
+import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.store.Pack;
@@ -19,6 +20,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** Uploads runs in the background, in their order: small folders of a batch many at a time. */
 final class RunSender implements AutoCloseable {
@@ -27,6 +29,10 @@ final class RunSender implements AutoCloseable {
 
   /** Each such call holds its tar in memory. */
   private static final int MOST_CALLS_OF_MANY = 16;
+
+  private interface Sending {
+    void run() throws IOException, InterruptedException;
+  }
 
   private final BatchUploader uploader;
   private final ExecutorService senders;
@@ -73,26 +79,33 @@ final class RunSender implements AutoCloseable {
 
   private void plan() {
     int most = Math.clamp(runs.size() / parallel, LEAST_RUNS_A_CALL, Pack.MOST_PARTS);
-    var together = new LinkedHashMap<String, Delivery>();
+    var together = new ArrayList<Delivery>();
     long bytes = 0;
     try {
-      for (Delivery run : runs) {
+      for (List<Delivery> namesakes :
+          runs.stream()
+              .collect(
+                  Collectors.groupingBy(Delivery::name, LinkedHashMap::new, Collectors.toList()))
+              .values()) {
+        if (namesakes.size() > 1) {
+          start(namesakes, () -> sendNamesakes(namesakes));
+          continue;
+        }
+        Delivery run = namesakes.getFirst();
         long size = sizeToShareACall(run);
         if (size > Pack.MOST_BYTES_A_PART) {
           send(List.of(run));
           continue;
         }
-        if (together.size() == most
-            || bytes >= Pack.ENOUGH_BYTES
-            || together.containsKey(run.name())) {
-          send(List.copyOf(together.values()));
+        if (together.size() == most || bytes >= Pack.ENOUGH_BYTES) {
+          send(List.copyOf(together));
           together.clear();
           bytes = 0;
         }
-        together.put(run.name(), run);
+        together.add(run);
         bytes += size;
       }
-      send(List.copyOf(together.values()));
+      send(List.copyOf(together));
     } catch (RuntimeException | Error e) {
       runs.forEach(run -> run.upload().completeExceptionally(e));
     }
@@ -113,22 +126,54 @@ final class RunSender implements AutoCloseable {
     }
   }
 
-  private void send(List<Delivery> some) {
+  private void start(List<Delivery> some, Sending sending) {
     senders.execute(
         () -> {
           try {
-            Map<String, NamedResult> sent = some.size() > 1 ? sendTogether(some) : Map.of();
-            for (Delivery run : some) {
-              if (sent.containsKey(run.name())) {
-                run.upload().complete(sent.get(run.name()));
-              } else {
-                sendAlone(run);
-              }
-            }
+            sending.run();
           } catch (IOException | InterruptedException | RuntimeException | Error e) {
             some.forEach(run -> run.upload().completeExceptionally(e));
           }
         });
+  }
+
+  private void send(List<Delivery> some) {
+    start(
+        some,
+        () -> {
+          Map<String, NamedResult> sent = some.size() > 1 ? sendTogether(some) : Map.of();
+          for (Delivery run : some) {
+            if (sent.containsKey(run.name())) {
+              run.upload().complete(sent.get(run.name()));
+            } else {
+              sendAlone(run);
+            }
+          }
+        });
+  }
+
+  /**
+   * A batch takes an upload for the repair of a rejected run of its name. These are different runs,
+   * so one that is rejected is sent again after the others.
+   */
+  private void sendNamesakes(List<Delivery> some) throws IOException, InterruptedException {
+    requireRunning();
+    var results = new LinkedHashMap<Delivery, NamedResult>();
+    for (Delivery run : some) {
+      results.put(run, upload(run));
+    }
+    for (Delivery run : some.subList(0, some.size() - 1)) {
+      if (results.get(run).result() instanceof UploadResult.Rejected) {
+        upload(run);
+      }
+    }
+    results.forEach((run, result) -> run.upload().complete(result));
+  }
+
+  private NamedResult upload(Delivery run) throws IOException, InterruptedException {
+    return run.path() == null
+        ? uploader.upload(inBuckets.get(run))
+        : uploader.upload(run.name(), run.path());
   }
 
   private Map<String, NamedResult> sendTogether(List<Delivery> some)
@@ -145,11 +190,7 @@ final class RunSender implements AutoCloseable {
   private void sendAlone(Delivery run) throws InterruptedException {
     requireRunning();
     try {
-      run.upload()
-          .complete(
-              run.path() == null
-                  ? uploader.upload(inBuckets.get(run))
-                  : uploader.upload(run.name(), run.path()));
+      run.upload().complete(upload(run));
     } catch (IOException e) {
       run.upload().completeExceptionally(e);
     }

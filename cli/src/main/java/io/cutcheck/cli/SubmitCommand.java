@@ -137,6 +137,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   private ClusterClient cluster;
   private String suite;
+  private boolean listsWholeBatch;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -215,6 +216,9 @@ final class SubmitCommand implements Callable<Integer> {
           Delivery.done(
               new NamedResult(name.asText(), new UploadResult.Stored(false, warnings, null))));
     }
+    listsWholeBatch =
+        members.path("expired").asInt() == 0
+            && items.size() + members.path("kept").size() == members.path("runs").size();
     for (JsonNode upload : members.path("rejected")) {
       String run = upload.path("run").asText();
       items.add(
@@ -288,7 +292,7 @@ final class SubmitCommand implements Callable<Integer> {
     ResultPrinter results = output.open(out, spec.commandLine().getErr(), labels, questions, page);
     results.showTags(TagSource.ofUploads(cluster, batch, tags.tags(), TraceLoader.ADMITTED));
     if (runs.isEmpty()) {
-      results.judgeAsBatch();
+      results.judgeAsBatch(listsWholeBatch);
     }
     try (var reports =
         new ReportFetcher(cluster, new ReportFetcher.Wanted(suite, await, proofs), items)) {

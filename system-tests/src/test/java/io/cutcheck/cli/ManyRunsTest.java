@@ -209,6 +209,21 @@ class ManyRunsTest {
   }
 
   @Test
+  void aRejectedRunIsNotMendedByItsNamesakeInTheSameCommand() throws Exception {
+    Path cutOff = run(folder.resolve("raft"), "twin-1", true);
+    Files.writeString(cutOff.resolve("n1.jsonl"), "{\"end\":1}\n");
+    Path sound = run(folder.resolve("paxos"), "twin-1", false);
+    var team = new Team("twins", folder, List.of("--server", cluster.servers()));
+
+    Ran ran =
+        team.command(
+            "submit", cutOff, sound, "--suite", suite, "--batch=twins", "--wait", "--parallel=1");
+
+    assertThat(ran.exit()).isEqualTo(2);
+    assertThat(team.command("digest", "twins", "--fail-on-new").exit()).isEqualTo(2);
+  }
+
+  @Test
   void aRunCountsOnceInHoweverManyFormsItIsSaved() throws Exception {
     Path night = folder.resolve("forms");
     Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));

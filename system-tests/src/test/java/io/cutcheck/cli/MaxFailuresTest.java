@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -46,6 +47,9 @@ class MaxFailuresTest {
     Ran later = team.night("tue", "..");
     assertThat(later.exit()).isEqualTo(3);
     assertThat(later.err()).contains("stopped early");
+    Path other = Files.writeString(folder.resolve("other.toml"), "[q]\nquery = 'possibly false'");
+    assertThat(team.command("submit", "--batch=never-tue", "--suite", other, "--wait").exit())
+        .isEqualTo(3);
     team.command("delete", "batch", "never-tue");
     assertThat(team.night("tue", "xx..", "--max-failures=3").exit()).isZero();
   }

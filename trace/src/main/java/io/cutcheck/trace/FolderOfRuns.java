@@ -46,9 +46,11 @@ public final class FolderOfRuns {
         || runs.size() == batchSize && batchSize >= LEAST_TELLING_SIZE) {
       return entries;
     }
+    String stray =
+        RunSeries.strayAmong(runs).map(": %s is not named as the others are"::formatted).orElse("");
     throw new AmbiguousRuns(
-        "%s may hold several runs, or the hosts of one run whose logs have the same names. If they are runs, say so: cutcheck submit '%s', with the quotes and the same options. If they are hosts, put their logs in one folder, each under its own process's name"
-            .formatted(folder, folder.resolve("*")));
+        "%s may hold several runs, or the hosts of one run whose logs have the same names%s. If they are runs, say so: cutcheck submit '%s', with the quotes and the same options. If they are hosts, put their logs in one folder, each under its own process's name"
+            .formatted(folder, stray, folder.resolve("*")));
   }
 
   /** All that may be a run, in a folder that is known to hold runs, in the order of their names. */

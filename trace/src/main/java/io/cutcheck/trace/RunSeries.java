@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,6 +16,14 @@ final class RunSeries {
   private static final Pattern PADDED = Pattern.compile("0\\d{3,}");
 
   private RunSeries() {}
+
+  /** The first entry that keeps the others from being a series. */
+  static Optional<Path> strayAmong(List<Path> entries) {
+    return entries.stream()
+        .filter(entry -> isOne(List.of(entry)))
+        .findFirst()
+        .flatMap(run -> entries.stream().filter(it -> !isOne(List.of(run, it))).findFirst());
+  }
 
   /** Whether all have one name but for the run's number. */
   static boolean isOne(List<Path> entries) {

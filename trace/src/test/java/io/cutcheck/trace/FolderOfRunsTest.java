@@ -75,7 +75,9 @@ class FolderOfRunsTest {
     tar(run(scratch.resolve("b"), "n2"), night.resolve(pattern.formatted(10) + ".tar"));
     assertThat(runs()).hasSize(2);
     run(night.resolve("east"), "n1", "n2");
-    assertThatThrownBy(this::runs).isInstanceOf(AmbiguousRuns.class);
+    assertThatThrownBy(this::runs)
+        .isInstanceOf(AmbiguousRuns.class)
+        .hasMessageContaining("east is not named");
   }
 
   @Test

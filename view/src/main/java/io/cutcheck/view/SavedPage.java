@@ -86,11 +86,6 @@ public final class SavedPage {
     this.accumulator = DigestAccumulator.ofCommand(suite, MOST_NAMES);
   }
 
-  /** Its runs are a whole batch, so even one alone must reach what is expected sometimes. */
-  public void judgeAsBatch() {
-    accumulator.judgeAsBatch();
-  }
-
   /**
    * Says where a cluster has the runs, and which tags they were all given.
    *
@@ -182,6 +177,13 @@ public final class SavedPage {
     Stream.of("gate", "short", "since", "tags", "issues")
         .filter(judged::has)
         .forEach(field -> digest.set(field, judged.get(field)));
+    for (JsonNode ofTheBatch : judged.path("queries")) {
+      digest
+          .path("queries")
+          .valueStream()
+          .filter(row -> row.path("name").equals(ofTheBatch.path("name")))
+          .forEach(row -> ((ObjectNode) row).set("unreached", ofTheBatch.get("unreached")));
+    }
     answers.set("digest", digest);
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {

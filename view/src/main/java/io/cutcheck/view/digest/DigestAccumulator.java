@@ -64,11 +64,6 @@ public final class DigestAccumulator {
     return accumulator;
   }
 
-  /** The command's runs are a whole stored batch after all. */
-  public void judgeAsBatch() {
-    isBatch = true;
-  }
-
   public void add(Report report) {
     add(report, List.of());
   }

@@ -1,0 +1,53 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.testkit.Eventually;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code --retention-passed}, on a real node. */
+class PassedRetentionTest {
+  @TempDir private Path folder;
+
+  @Test
+  void whatOnlyAnExpiredRunHasReachedStaysReached() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--retention-passed", "1s")) {
+      var team = new Team("t", folder, List.of("--server=" + cluster.servers()));
+      Files.writeString(
+          team.suite(), "[x]\nquery = 'possibly any(p.x for p in procs)'\nexpect = 'sometimes'\n");
+      for (String letter : List.of("x", "y")) {
+        List<Path> runs = team.runs(letter + ".");
+        // An unsealed run has a warning, and so it stays.
+        Files.writeString(runs.getLast().resolve("a.jsonl"), "{\"set\":{\"x\":false}}\n");
+        team.command(
+            "submit",
+            runs.getFirst(),
+            runs.getLast(),
+            "--suite",
+            team.suite(),
+            "--batch",
+            team.batch(letter));
+      }
+      Eventually.holds(
+          "the passing runs to expire",
+          () ->
+              cluster
+                  .api(0)
+                  .get("/v1/batches")
+                  .json()
+                  .findValuesAsText("expired")
+                  .equals(List.of("1", "1")));
+
+      Ran reached = team.submit("x", "");
+      Ran unreached = team.submit("y", "");
+
+      assertThat(reached.exit()).as(reached.out()).isZero();
+      assertThat(unreached.exit()).isOne();
+      assertThat(unreached.err()).contains("x held in no run");
+    }
+  }
+}
