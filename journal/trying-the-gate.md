@@ -103,9 +103,32 @@ The new tests fail on the code before the fixes. The deleted batch's was not run
 
 **Left as it is:**
 
-- A run two folders down in a hidden folder is ignored, as a file server's `.snapshot` must be. So is an archive inside one run of a folder of runs.
+- A run two folders down in a hidden folder is ignored, and so is an archive inside one run of a folder of runs. [Both were mended later](folders-of-runs.md).
 - A colour that syslog has spelt out, as `#033[32m`, is visible text and stays.
-- If two gates that may write fail for different issues, the page shows only one gate's.
+- If two gates that may write fail for different issues, the page shows only one gate's. That was mended in the fourth attempt.
 
 **The reproductions** of the groups `gate`, `imports`, `outside`, `passes` and `checker` were run at `af0bd581`, which has all these fixes but that of the digest's text. Of 93, 87 kept their promise and none showed its bug.
 One has no script. Five could not set their case up, and are [retired](retired-reproductions.md): `new-bug-blamed-on-common-issue` and the four `upgrade-…`.
+
+## The fourth attempt
+
+A fourth newcomer, on three secure nodes that shared two cores. It read the gate, the packs and the hooks, and then tried these:
+
+| on what | how much | found |
+| --- | --- | --- |
+| odd tars of runs: cut off, joined, with links, repeated or absolute paths | 16 | nothing |
+| shards, `--max-failures`, `--only`, `sometimes` and folders, on the command line | 27 commands | the first two rows below |
+| random histories of lines, bases, `--since`, mutes, deletions and rewording, against a model that says which gates must fail | 498 gates in 30 histories | nothing |
+| `submit` of 400 or 3,000 runs with a team's token and a flaky hook, while one node is killed or paused; ten with `--max-failures` | 18 faults | nothing: each verdict, count and event was right, and so were the logs and reports of 407 failing runs after deletions and expiry around them |
+| a token that is revoked while a node is paused | 2 | nothing |
+| batches whose passing runs have expired | 18 commands | the third row |
+
+| what went wrong | cause |
+| --- | --- |
+| `submit --batch B --wait` passed a stopped batch, while saying that it never passes | a short batch is forgiven there because shards may still come, which is not so of a stopped one |
+| the digest passed a batch whose `submit` had rejected `raft/seed-1` and stored `paxos/seed-1` | the second was taken for a repair of the first. Within one command it no longer is. Between commands nothing tells the two apart, except `--runs` |
+| `submit --batch B --wait` failed a `sometimes` that only expired runs had reached | the command judged the runs that it could list. Now the cluster's digest decides |
+| `submit` of legal runs got 413 and spoilt its batch, on a node with a low `--max-log-bytes` | the limit on one run was applied to the call. An old test showed it, but only on two cores, where calls are larger |
+| webhooks and a batch's lists named foreign runs | each answer hid names by itself. Now one filter does, on the way out |
+
+**Left as it is:** with no RUN, `--max-failures` and a gate that excuses every failure exit with 3, though the digest passes if nothing was left to cancel. Otherwise the exit code would depend on timing.

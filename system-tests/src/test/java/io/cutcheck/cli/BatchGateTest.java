@@ -316,7 +316,8 @@ class BatchGateTest {
     for (int seed = 100; seed < 200; seed++) {
       runs.add(run("many-" + seed, "y", "z"));
     }
-    assertThat(submit(suite("many", "x"), "many-1", runs.toArray()).exit()).isZero();
+    Ran many = submit(suite("many", "x"), "many-1", runs.toArray());
+    assertThat(many.exit()).as(many.err()).isZero();
     submit(suite("few", "y"), "many-1", runs.get(1));
     api.put("/v1/suites/single", Files.readString(suite("single", "z"))).is(201);
     api.put("/v1/runs/many-103?batch=many-1&suite=single", packed((Path) runs.get(3))).is(200);
@@ -326,6 +327,18 @@ class BatchGateTest {
     assertThat(digest("many-1", GATE).exit()).isOne();
     assertThat(failing("few")).containsExactly("y");
     assertThat(failing("single")).containsExactly("z");
+  }
+
+  @Test
+  void theLimitOnOneRunsBytesDoesNotRefuseRunsThatAreSentTogether() throws Exception {
+    var words = new ArrayList<Object>(List.of("--parallel=1", GATE));
+    for (int seed = 0; seed < 30; seed++) {
+      words.add(run("grouped-" + seed));
+    }
+
+    Ran ran = submit(suite("grouped", "x"), "grouped", words.toArray());
+
+    assertThat(ran.exit()).as(ran.err()).isZero();
   }
 
   @Test

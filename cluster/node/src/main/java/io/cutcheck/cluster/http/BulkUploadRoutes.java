@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.upload.UploadIntake;
@@ -23,12 +24,16 @@ final class BulkUploadRoutes {
   /** Each holds a buffer and a scratch file. */
   private static final int MOST_RECEIVING = 256;
 
+  /** A low limit on each run must not refuse the calls into which {@code submit} groups them. */
+  private static final long ALWAYS_ALLOWED_BYTES = 4L * Pack.ENOUGH_BYTES;
+
   private static final Duration WAIT_FOR_A_PLACE = Duration.ofSeconds(45);
 
   private final ResourceLookup lookup;
   private final ScratchFolder scratch;
   private final UploadIntake intake;
   private final Limits limits;
+  private final long mostBytes;
   private final Semaphore receiving = new Semaphore(MOST_RECEIVING);
 
   /** Each holds its tar's index and its answers: some tens of MB at worst. */
@@ -41,6 +46,7 @@ final class BulkUploadRoutes {
     this.scratch = scratch;
     this.intake = intake;
     this.limits = limits;
+    mostBytes = Math.max(limits.logBytes(), ALWAYS_ALLOWED_BYTES);
   }
 
   void addTo(Routes routes) {
@@ -48,7 +54,7 @@ final class BulkUploadRoutes {
   }
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
-    call.drainUpTo(limits.logBytes());
+    call.drainUpTo(mostBytes);
     String batch = call.name("batch");
     if (!receiving.tryAcquire()) {
       throw new Unavailable("this node has too many uploads open");
@@ -57,17 +63,17 @@ final class BulkUploadRoutes {
       call.reply(200, Map.of("runs", take(call, batch, body)));
     } catch (TooLarge e) {
       call.drainUpTo(0);
-      throw unreadable(call, batch, 413, "the tar is longer than " + limits.logBytes() + " bytes");
+      throw unreadable(call, batch, 413, "the tar is longer than " + mostBytes + " bytes");
     } finally {
       receiving.release();
     }
   }
 
   private ReceivedUpload receive(HttpCall call) throws IOException {
-    if (call.length() > limits.logBytes()) {
-      throw new TooLarge(limits.logBytes());
+    if (call.length() > mostBytes) {
+      throw new TooLarge(mostBytes);
     }
-    return scratch.upload(call.body(), limits.logBytes());
+    return scratch.upload(call.body(), mostBytes);
   }
 
   private List<ObjectNode> take(HttpCall call, String batch, ReceivedUpload body)
