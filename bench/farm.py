@@ -8,7 +8,8 @@
   fill     stops the cluster, and adds --stored runs to its rows through the catalog's commands, with tiny files
   list     the first page of the last batch's runs, of all runs by a prefix, a tag and their pins, and of the batches
   restart  kills a node, and times it until it is ready
-  repair   the same with its store emptied, until no copy is missing
+  gate     restarts a node, and at once asks it for the last batch's gate, its digest, and what the home page shows
+  repair   a restart with its store emptied, until no copy is missing
   wipe     the same with its whole folder emptied
   idle     the nodes' CPU in half a minute without calls, and the most memory that one has had
   delete   deletes the last batch, or else --batch, while uploads go on
@@ -220,6 +221,17 @@ class Steps:
         self.cluster.call(1, "GET", "/readyz")
         return {"seconds": time.monotonic() - began}
 
+    def gate(self) -> dict[str, float]:
+        check, seconds = f"batches/{self.batch}/checks/suite", {}
+        self.restart()
+        for view, paths in (("gate", [f"{check}/gate"]), ("digest", [f"{check}/digest"]),
+                            ("home page", ["batches?limit=100", "runs?limit=40", f"batches/{self.batch}?limit=1", f"{check}/results"])):
+            began = time.monotonic()
+            for path in paths:
+                self.cluster.call(1, "PUT" if view == "gate" else "GET", f"/v1/{path}")
+            seconds[view] = time.monotonic() - began
+        return seconds
+
     def repair(self, emptied: str = "n1/store/runs") -> dict[str, float]:
         began = -self.restart(emptied)["seconds"] + time.monotonic()
         while (cluster := self.cluster.call(0, "GET", "/v1/cluster"))["replicas"]["under_replicated"]:
@@ -253,7 +265,7 @@ class Steps:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve())
-    parser.add_argument("steps", nargs="*", default=["submit", "list", "restart", "repair", "delete"])
+    parser.add_argument("steps", nargs="*", default=["submit", "list", "restart", "gate", "repair", "delete"])
     parser.add_argument("--runs", type=int, default=100_000)
     parser.add_argument("--launcher", default=str(ROOT / "cutcheck"))
     parser.add_argument("--port", type=int, default=21500)
