@@ -20,6 +20,17 @@ interface RandomAccessBytes {
     return channel::read;
   }
 
+  static RandomAccessBytes of(byte[] bytes) {
+    return (into, position) -> {
+      if (position >= bytes.length) {
+        return -1;
+      }
+      int count = Math.min(into.remaining(), bytes.length - (int) position);
+      into.put(bytes, (int) position, count);
+      return count;
+    };
+  }
+
   /** The same, for a reader that would mistake a failure of the disk for damage to the data. */
   default RandomAccessBytes unchecked() {
     return (into, position) -> {

@@ -45,6 +45,11 @@ public final class RunSource {
                 : TarArchive.open(folderOrTar, limits));
   }
 
+  /** A tar in memory, which must not change. */
+  public static RunSource ofTar(String name, byte[] tar) {
+    return new RunSource(name, limits -> TarArchive.open(tar, limits));
+  }
+
   /** A folder whose files lie elsewhere, by their paths in it. */
   public static RunSource ofPaths(String name, Map<String, Path> pathToFile) {
     var files = Map.copyOf(pathToFile);

@@ -31,7 +31,7 @@ final class SeekableZstd {
 
   private record Frame(int number, byte[] bytes) {}
 
-  private final FileChannel channel;
+  private final RandomAccessBytes file;
 
   /** Where each frame starts in the file and in its content, and where the last one ends. */
   private final long[] stored;
@@ -41,20 +41,23 @@ final class SeekableZstd {
   /** Spares a scan of small pieces from decompressing their frame for each. */
   private volatile Frame last = new Frame(-1, null);
 
-  private SeekableZstd(FileChannel channel, long[] stored, long[] content) {
-    this.channel = channel;
+  private SeekableZstd(RandomAccessBytes file, long[] stored, long[] content) {
+    this.file = file;
     this.stored = stored;
     this.content = content;
   }
 
   /** Empty unless the file has this format, within the limits above. Leaves the channel open. */
   static Optional<SeekableZstd> of(FileChannel channel) throws IOException {
-    long size = channel.size();
+    return of(RandomAccessBytes.of(channel), channel.size());
+  }
+
+  static Optional<SeekableZstd> of(RandomAccessBytes file, long size) throws IOException {
     if (size < TABLE_HEADER_BYTES + FOOTER_BYTES
-        || read(channel, 0, Integer.BYTES).getInt() != FRAME_MAGIC) {
+        || read(file, 0, Integer.BYTES).getInt() != FRAME_MAGIC) {
       return Optional.empty();
     }
-    ByteBuffer footer = read(channel, size - FOOTER_BYTES, FOOTER_BYTES);
+    ByteBuffer footer = read(file, size - FOOTER_BYTES, FOOTER_BYTES);
     int frames = footer.getInt();
     long tableStart = size - FOOTER_BYTES - (long) ENTRY_BYTES * frames;
     if (footer.get() != 0
@@ -64,7 +67,7 @@ final class SeekableZstd {
         || tableStart < 0) {
       return Optional.empty();
     }
-    ByteBuffer table = read(channel, tableStart, ENTRY_BYTES * frames);
+    ByteBuffer table = read(file, tableStart, ENTRY_BYTES * frames);
     long[] stored = new long[frames + 1];
     long[] content = new long[frames + 1];
     for (int frame = 0; frame < frames; frame++) {
@@ -80,7 +83,7 @@ final class SeekableZstd {
       content[frame + 1] = content[frame] + contentBytes;
     }
     return stored[frames] + TABLE_HEADER_BYTES == tableStart
-        ? Optional.of(new SeekableZstd(channel, stored, content))
+        ? Optional.of(new SeekableZstd(file, stored, content))
         : Optional.empty();
   }
 
@@ -114,7 +117,7 @@ final class SeekableZstd {
 
   private byte[] decompress(int number) throws IOException {
     byte[] compressed =
-        read(channel, stored[number], (int) (stored[number + 1] - stored[number])).array();
+        read(file, stored[number], (int) (stored[number + 1] - stored[number])).array();
     byte[] bytes = new byte[(int) (content[number + 1] - content[number])];
     try {
       if (Zstd.decompress(bytes, compressed) != bytes.length) {
@@ -126,9 +129,10 @@ final class SeekableZstd {
     }
   }
 
-  private static ByteBuffer read(FileChannel channel, long position, int size) throws IOException {
+  private static ByteBuffer read(RandomAccessBytes file, long position, int size)
+      throws IOException {
     byte[] bytes = new byte[size];
-    RandomAccessBytes.of(channel).slice(position, size).readNBytes(bytes, 0, size);
+    file.slice(position, size).readNBytes(bytes, 0, size);
     return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
   }
 }

@@ -44,7 +44,8 @@ final class TarArchive {
       "not a tar but a compressed file: decompress it, and compress each log instead";
   private static final byte[] ZEROS = new byte[1 << 14];
 
-  private final FileChannel channel;
+  private final RandomAccessBytes stored;
+  private final long storedSize;
   private final Optional<SeekableZstd> frames;
   private final long fileSize;
   private final long mostPackingBytes;
@@ -64,10 +65,20 @@ final class TarArchive {
   /** Also shows the listener every header, with its path. */
   TarArchive(FileChannel channel, Limits limits, BiConsumer<String, TarArchiveEntry> listener)
       throws IOException, RejectedRun {
-    this.channel = channel;
-    this.frames = SeekableZstd.of(channel);
-    this.fileSize = frames.isPresent() ? frames.get().size() : channel.size();
-    this.mostPackingBytes = limits.packingBytes(channel.size());
+    this(RandomAccessBytes.of(channel), channel.size(), limits, listener);
+  }
+
+  private TarArchive(
+      RandomAccessBytes stored,
+      long storedSize,
+      Limits limits,
+      BiConsumer<String, TarArchiveEntry> listener)
+      throws IOException, RejectedRun {
+    this.stored = stored;
+    this.storedSize = storedSize;
+    this.frames = SeekableZstd.of(stored, storedSize);
+    this.fileSize = frames.isPresent() ? frames.get().size() : storedSize;
+    this.mostPackingBytes = limits.packingBytes(storedSize);
     try {
       while (!isZero(read(BLOCK))) {
         position -= BLOCK;
@@ -116,10 +127,13 @@ final class TarArchive {
     }
   }
 
+  static Archive open(byte[] tar, Limits limits) throws IOException, RejectedRun {
+    return new Archive(
+        new TarArchive(RandomAccessBytes.of(tar), tar.length, limits, (_, _) -> {}).entries, null);
+  }
+
   private boolean isCompressed() throws IOException {
-    String start =
-        HexFormat.of()
-            .formatHex(RandomAccessBytes.of(channel).slice(0, channel.size()).readNBytes(4));
+    String start = HexFormat.of().formatHex(stored.slice(0, storedSize).readNBytes(4));
     return frames.isEmpty() && (start.startsWith("1f8b") || start.equals("28b52ffd"));
   }
 
@@ -235,7 +249,7 @@ final class TarArchive {
   }
 
   private RandomAccessBytes bytes() {
-    return frames.isPresent() ? frames.get().newReader() : RandomAccessBytes.of(channel);
+    return frames.isPresent() ? frames.get().newReader() : stored;
   }
 
   boolean isSeekableZstd() {

@@ -1,22 +1,36 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.TarOfRuns;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The tar of each run of one call, in the scratch folder. Closing it removes them. */
+/**
+ * The tar of each run of one call: a pack's worth in memory, and the rest in the scratch folder.
+ * Closing it removes them.
+ */
 final class RunTars implements Closeable {
+  private static final int MOST_BYTES_IN_MEMORY = Pack.ENOUGH_BYTES + Pack.MOST_BYTES_A_PART;
+  private static final int END_BYTES = 1024;
+
   private final Map<String, ReceivedUpload> tars = new HashMap<>();
 
   /** Removes the body afterwards. Fails if this disk has changed that at any time. */
   void cutOut(TarOfRuns runs, ReceivedUpload body, ScratchFolder scratch, long mostBytesARun)
       throws IOException {
+    long room = Math.min(MOST_BYTES_IN_MEMORY, mostBytesARun);
     for (String run : runs.names()) {
-      if (runs.bytes(run) <= mostBytesARun) {
+      if (runs.bytes(run) <= Math.min(room, Pack.MOST_BYTES_A_PART)) {
+        var tar = new ByteArrayOutputStream((int) runs.bytes(run) + END_BYTES);
+        runs.writeTar(run, tar);
+        tars.put(run, new ReceivedUpload(tar.toByteArray(), scratch));
+        room -= tar.size();
+      } else if (runs.bytes(run) <= mostBytesARun) {
         tars.put(run, scratch.upload(out -> runs.writeTar(run, out)));
       }
     }

@@ -71,8 +71,7 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException {
-    UploadTargets.Place place =
-        usual.otherwise() == null ? usual : usual.forTar(tar.hashed().blob().hash());
+    UploadTargets.Place place = usual.otherwise() == null ? usual : usual.forTar(tar.blob().hash());
     long nonce = ThreadLocalRandom.current().nextLong();
     return new ArrivedUpload(
         new UploadRequest(sent, place.name(), suite, batch, tags, nonce, null), place.run(), tar);

@@ -96,13 +96,11 @@ record PackRecorder(UploadRecorder recorder, RandomGenerator random) {
   }
 
   private List<Upload> storeEach(List<Accepted> runs) throws IOException, InterruptedException {
-    List<StoredFile> files =
-        recorder
-            .store()
-            .storeTraces(
-                runs.stream()
-                    .map(run -> new RunStore.NewFile(run.upload().request().run(), run.file()))
-                    .toList());
+    var traces = new ArrayList<RunStore.NewFile>();
+    for (Accepted run : runs) {
+      traces.add(new RunStore.NewFile(run.upload().request().run(), run.file()));
+    }
+    List<StoredFile> files = recorder.store().storeTraces(traces);
     return IntStream.range(0, runs.size())
         .mapToObj(
             at -> upload(files.get(at), List.of(runs.get(at)), List.of(files.get(at).whole())))

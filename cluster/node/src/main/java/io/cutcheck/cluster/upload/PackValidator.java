@@ -3,9 +3,9 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
@@ -37,7 +37,7 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
    */
   record Accepted(
       ArrivedUpload upload, byte[] tar, Blob blob, Map<String, String> manifestTags, Trace trace) {
-    HashedFile file() {
+    HashedFile file() throws IOException {
       return new HashedFile(upload.tar().file(), blob);
     }
   }
@@ -70,14 +70,15 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
   }
 
   private Optional<Accepted> read(ArrivedUpload upload) {
-    RunSource logs = TraceLoader.logs(upload.request().run(), upload.tar().file());
     RunRow found = upload.found();
     try {
+      byte[] tar = upload.tar().content();
+      RunSource logs =
+          RunSource.ofTar(upload.request().run(), tar)
+              .withProgressHook(WorkerThread.SAFE_POINT::reach);
       Limits limits = limits(upload.tar().bytes());
       Trace trace = found == null ? Traces.read(logs, limits) : null;
       Map<String, String> tags = RunTags.of(logs, limits);
-      // Last, so that it also vouches for what was read.
-      byte[] tar = upload.tar().content();
       Blob blob = Sha256.of(tar);
       boolean takes = found == null || !found.isLost() && found.facts().tar().equals(blob);
       return takes ? Optional.of(new Accepted(upload, tar, blob, tags, trace)) : Optional.empty();

@@ -105,7 +105,7 @@ public final class UploadForwarder {
    */
   Optional<UploadReceipt> pass(
       UploadRequest upload, ReceivedUpload received, long estimate, long cost, LongSupplier backlog)
-      throws Unavailable, InterruptedException {
+      throws IOException, InterruptedException {
     offered.put(uploadId(upload), received.file());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {

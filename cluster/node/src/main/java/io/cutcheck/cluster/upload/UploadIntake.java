@@ -137,13 +137,11 @@ public final class UploadIntake {
     var uploads = new ArrayList<ArrivedUpload>();
     try {
       for (PackForwarder.Part part : offer.parts()) {
-        ReceivedUpload tar =
-            pipeline.recorder().store().scratch().upload(out -> out.write(part.tar()));
-        uploads.add(
-            new ArrivedUpload(
-                part.request(),
-                null,
-                new ReceivedUpload(tar.file(), tar.bytes(), part.checksum())));
+        var tar = new ReceivedUpload(part.tar(), pipeline.recorder().store().scratch());
+        if (tar.checksum() != part.checksum()) {
+          throw new Unavailable("an upload was damaged on its way here");
+        }
+        uploads.add(new ArrivedUpload(part.request(), null, tar));
       }
       return takeHere(uploads, offer.oneFile());
     } finally {

@@ -38,6 +38,14 @@ final class ChecksumInputStream extends InputStream {
     return of(high, low);
   }
 
+  static long of(byte[] bytes) {
+    var high = new CRC32C();
+    var low = new CRC32();
+    high.update(bytes);
+    low.update(bytes);
+    return of(high, low);
+  }
+
   static long of(CRC32C high, CRC32 low) {
     return high.getValue() << 32 | low.getValue();
   }

@@ -10,13 +10,56 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A client's tar in the scratch folder, not hashed yet: that is left to the node which keeps it.
- * Until then a checksum, taken as the bytes came in, guards them. Closing it removes the file.
+ * A client's tar, not hashed yet: that is left to the node which keeps it. Until then a checksum,
+ * taken as the bytes came in, guards them. It is in the scratch folder, or else in memory until its
+ * file is first asked for. Closing it removes the file.
  */
-public record ReceivedUpload(Path file, long bytes, long checksum) implements Closeable {
+public final class ReceivedUpload implements Closeable {
+  private final long bytes;
+  private final long checksum;
+  private final byte[] held;
+  private final ScratchFolder scratch;
+  private Path file;
+
+  ReceivedUpload(Path file, long bytes, long checksum) {
+    this.file = file;
+    this.bytes = bytes;
+    this.checksum = checksum;
+    held = null;
+    scratch = null;
+  }
+
+  /** A small one, which mostly goes into a {@link Pack} and never needs a file of its own. */
+  public ReceivedUpload(byte[] tar, ScratchFolder scratch) {
+    this.scratch = scratch;
+    held = tar;
+    bytes = tar.length;
+    checksum = ChecksumInputStream.of(tar);
+  }
+
+  public Path file() throws IOException {
+    if (file == null) {
+      file = scratch.upload(out -> out.write(held)).file;
+    }
+    return file;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public long checksum() {
+    return checksum;
+  }
+
+  /** Fails unless it still is what the client sent. */
+  public Blob blob() throws IOException {
+    return held != null ? Sha256.of(held) : hashed().blob();
+  }
+
   /** The same file, with its hash. */
   public HashedFile hashed() throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = Files.newInputStream(file())) {
       var checked = new ChecksumInputStream(in);
       Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
       checked.require(bytes, checksum);
@@ -26,7 +69,7 @@ public record ReceivedUpload(Path file, long bytes, long checksum) implements Cl
 
   /** Fails unless the file still has what the client sent. */
   public void requireSound() throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = Files.newInputStream(file())) {
       var checked = new ChecksumInputStream(in);
       Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
       checked.require(bytes, checksum);
@@ -35,6 +78,9 @@ public record ReceivedUpload(Path file, long bytes, long checksum) implements Cl
 
   /** A small one's bytes, if they are still what the client sent. */
   public byte[] content() throws IOException {
+    if (held != null) {
+      return held;
+    }
     var content = new byte[Math.toIntExact(bytes)];
     try (InputStream in = Files.newInputStream(file)) {
       var checked = new ChecksumInputStream(in);
@@ -46,6 +92,8 @@ public record ReceivedUpload(Path file, long bytes, long checksum) implements Cl
 
   @Override
   public void close() throws IOException {
-    Files.deleteIfExists(file);
+    if (file != null) {
+      Files.deleteIfExists(file);
+    }
   }
 }
