@@ -34,8 +34,8 @@ final class StoreMaintenance {
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(15);
   private static final Duration LEAVING_NODES_EVERY = Duration.ofMinutes(1);
 
-  /** So the whole cluster's slow surveys read about a thousand rows a second. */
-  private static final Duration REST_A_FILE_AND_NODE = Duration.ofMillis(1);
+  /** So the whole cluster's slow surveys read about 250 rows a second. */
+  private static final Duration REST_A_FILE_AND_NODE = Duration.ofMillis(4);
 
   /** All that decides where copies should be. */
   private record Situation(List<Member> members, DrainList drain, int copies) {}
