@@ -144,6 +144,14 @@ class VerdictPublisherTest {
   }
 
   @Test
+  void aQuestionStaysOpenBesideAWitnessThatIsNotFound() throws Exception {
+    setStatuses("hr");
+    publisher.publish(id, report(OPEN, NEVER));
+    assertThat(check().statuses()).isEqualTo("hr");
+    assertThat(check().hasJob()).isTrue();
+  }
+
+  @Test
   void aContradictionOfAnEarlierEngineIsStillAnAlarm() throws Exception {
     setStatuses("n");
     publisher.publish(id, report(held(1)));
