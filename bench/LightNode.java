@@ -124,8 +124,8 @@ boolean isReady() {
 
   private static final class Sleeper implements Processor {
     @Override
-    public Thread start(Runnable work, int niceness) {
-      return Thread.startVirtualThread(work);
+    public void start(Runnable work, int niceness) {
+      Thread.startVirtualThread(work);
     }
 
     @Override

@@ -126,6 +126,7 @@ public final class JobDispatcher {
   /** Starts on this node's queue. Closing the result ends the watch on it. */
   public Catalog.Watch start() {
     started = true;
+    executor.startSaving();
     for (Line line : Line.values()) {
       tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(line));
     }

@@ -20,11 +20,13 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -60,6 +62,7 @@ public final class JobExecutor {
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final Map<CheckId, JobAttempt> running = new ConcurrentHashMap<>();
+  private final Semaphore begun = new Semaphore(0);
   private volatile boolean stopping;
 
   /**
@@ -153,7 +156,7 @@ public final class JobExecutor {
     if (stopping) {
       attempt.cancel();
     }
-    tasks.once("watching a job", () -> watch(attempt));
+    begun.release();
     try {
       attempt.run(load, options);
       CrashPoint.VERDICT_DECIDED.reach();
@@ -240,20 +243,37 @@ public final class JobExecutor {
     changeClaim(attempt, job -> Optional.of(job.claim()));
   }
 
-  /** While an attempt is slow, publishes the verdicts that it has. */
-  private void watch(JobAttempt attempt) throws InterruptedException {
-    long savedAt = clock.nanoTime();
-    for (clock.sleep(PAUSE); running.get(attempt.id()) == attempt; clock.sleep(PAUSE)) {
-      if (attempt.isLong()
-          || attempt.job().assists()
-          || clock.hasElapsed(peers.pace(SAVE_EVERY), savedAt)) {
-        savedAt = clock.nanoTime();
-        attempt
-            .report(true)
-            .filter(report -> !report.isFinal())
-            .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
-      }
+  /** From now on, publishes the verdicts that slow attempts have so far. */
+  void startSaving() {
+    var savedAtNanos = new HashMap<JobAttempt, Long>();
+    tasks.repeat(
+        "watching the jobs",
+        PAUSE,
+        () -> {
+          begun.drainPermits();
+          List<JobAttempt> attempts = attempts();
+          savedAtNanos.keySet().retainAll(attempts);
+          attempts.forEach(attempt -> savedAtNanos.compute(attempt, this::saveIfDue));
+          if (attempts.isEmpty()) {
+            begun.acquire();
+          }
+        });
+  }
+
+  /** Returns when it was last saved, or else began. */
+  private long saveIfDue(JobAttempt attempt, Long savedAtNanos) {
+    long last =
+        savedAtNanos == null ? clock.nanoTime() - attempt.elapsed().toNanos() : savedAtNanos;
+    if (!attempt.isLong()
+        && !attempt.job().assists()
+        && !clock.hasElapsed(peers.pace(SAVE_EVERY), last)) {
+      return last;
     }
+    attempt
+        .report(true)
+        .filter(report -> !report.isFinal())
+        .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
+    return clock.nanoTime();
   }
 
   /** Amends the claim of a job that is still this node's, and gives it to the successor. */

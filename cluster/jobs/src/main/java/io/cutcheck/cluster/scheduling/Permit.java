@@ -124,7 +124,8 @@ public final class Permit implements SafePoint, AutoCloseable {
 
   /** The same for a question that has had so much {@link #questionTime} already. */
   public void resumeQuestion(WorkClass newClass, TimeLimits newLimits, Duration used) {
-    scheduler.update(
+    scheduler.updateUnless(
+        () -> running && granted && workClass == WorkClass.UPLOAD && newClass == workClass,
         () -> {
           workClass = newClass;
           askedAs = newClass;

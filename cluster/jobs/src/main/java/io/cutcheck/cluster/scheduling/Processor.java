@@ -7,11 +7,11 @@ public interface Processor {
   Processor SYSTEM = new SystemProcessor();
 
   /**
-   * Runs the work on a new thread.
+   * Runs the work at once, on another thread.
    *
    * @param niceness how much lower its priority is than that of the node's other threads
    */
-  Thread start(Runnable work, int niceness);
+  void start(Runnable work, int niceness);
 
   /** The safe point of one thread that works under this permit. */
   SafePoint safePoint(Permit permit);

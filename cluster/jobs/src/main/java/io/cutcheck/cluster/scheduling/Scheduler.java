@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Hands out this node's {@link Permit}s. At every change, and at least once a time slice, it
@@ -50,6 +51,7 @@ public final class Scheduler {
   private final AdmissionController admission;
   private final CoreAllocator allocator;
   private volatile long decidedAtNanos;
+  private long chargedAtNanos;
   private double recentUse;
 
   public Scheduler(int cores, long memoryBytes, Processor processor, Clock clock) {
@@ -61,6 +63,7 @@ public final class Scheduler {
     this.admission = new AdmissionController(cores, memoryBytes, permits, boost);
     this.allocator = new CoreAllocator(cores, permits, boost);
     this.decidedAtNanos = clock.nanoTime();
+    this.chargedAtNanos = decidedAtNanos;
   }
 
   public int cores() {
@@ -257,12 +260,21 @@ public final class Scheduler {
         });
   }
 
-  synchronized void update(Runnable change) {
-    long now = clock.nanoTime();
-    charge(now - decidedAtNanos, now);
-    decidedAtNanos = now;
-    change.run();
+  void update(Runnable change) {
+    updateUnless(() -> false, change);
+  }
 
+  /** Makes the change in any case. If it can wait, the decision is left to the next slice. */
+  synchronized void updateUnless(BooleanSupplier canWait, Runnable change) {
+    long now = clock.nanoTime();
+    charge(now - chargedAtNanos, now);
+    chargedAtNanos = now;
+    boolean waits = canWait.getAsBoolean();
+    change.run();
+    if (waits) {
+      return;
+    }
+    decidedAtNanos = now;
     boost.review(permits);
     admission.decide(now);
     allocator.decide(now);

@@ -6,6 +6,10 @@ import io.cutcheck.query.meter.SafePoint;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,17 +25,29 @@ final class SystemProcessor implements Processor {
 
   private final HeapBrake brake = new HeapBrake();
 
+  /**
+   * By niceness, which a thread can't lower again. A new thread for each small run would add a
+   * fifth to its questions. The permits bound how many there are.
+   */
+  private final Map<Integer, Executor> pools = new ConcurrentHashMap<>();
+
   @Override
-  public Thread start(Runnable work, int niceness) {
-    return Thread.ofPlatform()
-        .name("worker")
-        .daemon()
-        .stackSize(STACK_BYTES)
-        .start(
-            () -> {
-              lowerPriority(niceness);
-              work.run();
-            });
+  public void start(Runnable work, int niceness) {
+    pools.computeIfAbsent(niceness, SystemProcessor::newPool).execute(work);
+  }
+
+  private static Executor newPool(int niceness) {
+    return Executors.newCachedThreadPool(
+        loop ->
+            Thread.ofPlatform()
+                .name("worker")
+                .daemon()
+                .stackSize(STACK_BYTES)
+                .unstarted(
+                    () -> {
+                      lowerPriority(niceness);
+                      loop.run();
+                    }));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.cutcheck.query.meter.SafePoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,7 @@ public final class WorkerThread {
       () -> OWN_SAFE_POINT.orElse(SafePoint.ON_INTERRUPT).reach();
 
   private static final Duration ASK_EVERY = Duration.ofMillis(200);
+  private static final BooleanSupplier NEVER = () -> false;
   private static final int NICENESS = 5;
   private static final int SPARE_NICENESS = 12;
 
@@ -33,7 +35,7 @@ public final class WorkerThread {
    */
   public static <T> T call(Permit permit, Callable<T> work)
       throws IOException, InterruptedException {
-    return call(permit, () -> false, work);
+    return call(permit, NEVER, work);
   }
 
   /** The same, but cancels the work soon after nobody waits for its result any more. */
@@ -53,7 +55,7 @@ public final class WorkerThread {
   /** Runs work on the core of another worker, which mostly waits and must wake at once. */
   public static <T> T callOnBehalfOf(Permit permit, Callable<T> work)
       throws IOException, InterruptedException {
-    return run(permit, SPARE_NICENESS, () -> false, work);
+    return run(permit, SPARE_NICENESS, NEVER, work);
   }
 
   /** Starts one more thread under a permit whose other threads wait meanwhile. */
@@ -75,15 +77,24 @@ public final class WorkerThread {
               return ScopedValue.where(OWN_SAFE_POINT, processor.safePoint(permit))
                   .call(work::call);
             });
-    return new Started<>(permit, processor.start(task, niceness), task);
+    var ended = new CountDownLatch(1);
+    processor.start(
+        () -> {
+          task.run();
+          ended.countDown();
+        },
+        niceness);
+    return new Started<>(permit, task, ended);
   }
 
-  /** Work that is under way on its thread. */
-  record Started<T>(Permit permit, Thread thread, FutureTask<T> task) {
+  /** Work that is under way on its thread. A cancelled task counts as done before it has ended. */
+  record Started<T>(Permit permit, FutureTask<T> task, CountDownLatch ended) {
     T await(BooleanSupplier abandoned) throws IOException, InterruptedException {
       try {
-        while (!permit.clock.<Boolean>await(
-            ASK_EVERY, (time, unit) -> thread.join(Duration.ofNanos(unit.toNanos(time))))) {
+        if (NEVER.equals(abandoned)) {
+          ended.await(); // A virtual thread's timer costs more switches than a small run's check.
+        }
+        while (!permit.clock.<Boolean>await(ASK_EVERY, ended::await)) {
           if (abandoned.getAsBoolean()) {
             permit.cancel();
           }
@@ -91,8 +102,8 @@ public final class WorkerThread {
         return task.get();
       } catch (InterruptedException e) {
         permit.cancel();
-        thread.interrupt();
-        thread.join();
+        task.cancel(true);
+        ended.await();
         throw e;
       } catch (ExecutionException e) {
         switch (e.getCause()) {

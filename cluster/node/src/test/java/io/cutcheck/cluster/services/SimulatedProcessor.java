@@ -54,10 +54,8 @@ final class SimulatedProcessor implements Processor {
   }
 
   @Override
-  public Thread start(Runnable work, int niceness) {
-    Thread thread = node.threads().newThread(work);
-    thread.start();
-    return thread;
+  public void start(Runnable work, int niceness) {
+    node.threads().newThread(work).start();
   }
 
   /** A step is paid for at its first safe point. A new question shows by its time starting anew. */
