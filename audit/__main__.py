@@ -87,14 +87,15 @@ def run(options):
                     injector.survey_zones()
                 if first_half:
                     injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
+                if first_half and not options.no_attacks:
                     attacks.attack(hosts, api, options.short)
-                if second_half:
+                if second_half and not options.no_attacks:
                     unwanted_work.provoke(hosts, load, options.seed)
             injector.restore("after the last fault")
         read_back()
         # A rebuild would bring back whatever the faults so far have lost, so it comes only after they have been judged.
         sound = not any(checker.broken(_history(folder)).values())
-        if first_half:
+        if first_half and not options.no_attacks:
             attacks.forge(hosts, api)
         if options.recovery and not sound:
             print("The recovery deck is left out, since a promise is broken already.", flush=True)
@@ -205,6 +206,7 @@ OPTIONS = {
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both and archive"),
     "--teams": dict(action="store_true", help="more clients, which gate nights, make and revoke tokens, and receive a webhook"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
+    "--no-attacks": dict(action="store_true", help="leave out the attacks and the endless work, which are the same for every deck"),
     "--nodes": dict(type=int, help="default: 5"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
@@ -221,7 +223,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --teams --recovery --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --teams --recovery --no-attacks --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
     planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",

@@ -164,8 +164,11 @@ def limits(bench):
         return {"a.jsonl.gz": gzip.compress(b"{}\n" * count)}
 
     for make, limit in (line, 16 << 20), (events, 1 << 22), (lambda count: {f"p{n}": [{}] for n in range(count)}, 4096):
-        within, beyond = bench.check([bench.run(make(limit)), bench.run(make(limit + 1))], ANYTHING, "--threads", 1, java="-Xmx2g")[1]
+        within, beyond = bench.check([bench.run(make(limit)), bench.run(make(limit + 1))], ANYTHING, "--threads", 1, java="-Xmx1700m")[1]
         yield f"{limit} are admitted, and no more", "verdicts" in within and _codes(beyond) == ["too_large"], (_codes(within), _codes(beyond))
+    limit = (5 << 29) // 440  # The JVM may keep a little of its heap back.
+    within, beyond = bench.check([bench.run(events(limit * 85 // 100)), bench.run(events(limit + 1))], ANYTHING, "--threads", 1, java="-Xmx2560m")[1]
+    yield "a larger heap admits an event for each 440 bytes", "verdicts" in within and _codes(beyond) == ["too_large"], (_codes(within), _codes(beyond))
     code, [report] = bench.check([bench.run(events(1 << 22))], ANYTHING, java="-Xmx24m")
     yield "an exhausted heap is exit 4, and no rejection or verdict", code == 4 and not _codes(report) and not report.get("verdicts"), (code, report)
 
