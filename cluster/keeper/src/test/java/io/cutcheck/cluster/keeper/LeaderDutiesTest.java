@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -138,6 +139,33 @@ class LeaderDutiesTest {
             assertThat(log.service(node).whyNotReady()).get().asString().contains("format level 2");
             assertThat(log.read("n0", STATE).members()).doesNotContain(node);
           }
+        });
+  }
+
+  @Test
+  void anOlderNodeThatIsAwayHoldsTheLevelBackForAnHour() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.DISKS);
+          for (String node : List.of("n0", "n1", "n2")) {
+            restartAt(log, node, 2);
+            log.awaitWhole();
+          }
+          log.kill("n3");
+          cluster.clock().sleep(Duration.ofMinutes(1));
+          assertThat(log.read("n0", STATE).level()).isEqualTo(1);
+          log.start("n3");
+          log.awaitWhole();
+          assertThat(log.read("n3", STATE).members()).contains("n3");
+
+          log.kill("n3");
+          cluster.clock().sleep(Duration.ofMinutes(1));
+          for (int minute = 0; minute < 60; minute++) {
+            log.execute("n0", new Tick(60_000));
+          }
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          assertThat(log.read("n0", STATE).level()).isEqualTo(2);
         });
   }
 
