@@ -20,7 +20,8 @@ import io.cutcheck.cluster.security.Tls;
  * or {@code store:AT_ONCE:RUNS} to fill the cluster with unchecked runs. Checked runs are deleted
  * again, unless {@code night} stands for {@code rate}: then all such clients keep theirs in one batch.
  * For each it prints {@code run DUE WAIT ACKNOWLEDGED NAME}: the Unix time at which it was due,
- * and the seconds from then to its final report and to its acknowledgement. Every few seconds it prints
+ * and the seconds from then to its final report and to its acknowledgement. Except in a night, whose many clients
+ * would each ask every node, every few seconds it prints
  * {@code cluster TIME NODES RUNS_SHORT_OF_COPIES}, and last a summary. bench/fault-waits.py reads that.
  */
 class Steady {
@@ -47,7 +48,9 @@ class Steady {
             Tls.trusting(credentials.resolve("ca.pem")),
             Duration.ofMinutes(2));
     cluster.putSuite(batch, Files.readString(Path.of(arguments[2])));
-    Thread.startVirtualThread(this::watchCopies);
+    if (batch.equals(client)) {
+      Thread.startVirtualThread(this::watchCopies);
+    }
     tars = Stream.of(arguments).skip(4).map(Path::of).toList();
     String[] mode = arguments[3].replace("night", "rate").split(":");
     double amount = Double.parseDouble(mode[1]);
@@ -124,7 +127,7 @@ class Steady {
 
   void watchCopies() {
     try {
-      for (; ; Thread.sleep(batch.equals(client) ? 5000 : 60_000)) {
+      for (; ; Thread.sleep(5000)) {
         JsonNode state = cluster.get("/v1/cluster");
         System.out.printf(
             "cluster %.1f %d %s%n",

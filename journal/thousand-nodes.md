@@ -47,3 +47,10 @@ cluster that has the night's load on each machine and the code paths of a large 
 - **ZooKeeper's election took about 3 s** after the 2 s of silence, against under 1 on four nodes, so the catalog's leader stepped down too. The cause was not found.
 - 176 files were logged as set aside. Those that I traced were replaced reports, and by the code they had been removed already. The sweeper now looks first.
 - A keeper's process took about a third of its core, for 130 calls a second from nodes, and its machine was 57% busy. At 1,000 each of five would have twice the calls. **That may leave little slack, and has not been run.**
+
+## Two more questions for real machines
+
+1. **How many payments runs an hour does each of twelve one-core machines decide, beside 2.1 on the same machines, and what does a destroyed one add to the waits?** On one machine the nodes share
+   caches and a disk, and loopback costs them 4% of their time where a network cost 18%. Twelve is the size that the bars are stated for.
+2. **Does one leader carry 20,000 full-size runs on 1,000 machines in ten minutes, with the leader destroyed in the middle?** At 200 each keeper had a fifth of the sessions and of the runs. Light nodes have
+   those, but no network between them, and their process is short of cores just when a leader fails. Only the full size has both. It is run once.

@@ -28,6 +28,7 @@ public final class DiskArchive implements LogArchive {
   private static final Duration BETWEEN_CATCH_UPS = Duration.ofMillis(50);
   private static final Duration SCRUB_EVERY = Duration.ofHours(1);
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
+  private static final int OTHERS_A_TRIM = 8;
 
   private final Clock clock;
   private final HolderDirectory holders;
@@ -221,9 +222,8 @@ public final class DiskArchive implements LogArchive {
     List<Snapshot> named = confirmed.snapshots();
     if (named.size() == 2) {
       List<Member> untold =
-          holders.all().stream()
+          Stream.concat(holders.all().stream().filter(this::mayHoldBlocks), someNeverTold())
               .filter(node -> !named.equals(trimmed.get(node.id())))
-              .filter(this::mayHoldBlocks)
               .toList();
       HolderPoll<Boolean> poll =
           holders.poll(
@@ -239,9 +239,17 @@ public final class DiskArchive implements LogArchive {
   /** Of a large cluster's nodes, nearly none does, and one word to each of the others is enough. */
   private boolean mayHoldBlocks(Member node) {
     return !holders.peers().isLarge()
-        || !trimmed.containsKey(node.id())
         || node.runsZooKeeper()
         || sender.lastReceipt(node).isPresent();
+  }
+
+  /** A new leader has told nobody, and has no time for a thousand handshakes. */
+  private Stream<Member> someNeverTold() {
+    List<Member> rest =
+        holders.all().stream()
+            .filter(node -> !trimmed.containsKey(node.id()) && !mayHoldBlocks(node))
+            .toList();
+    return Peers.rank(Long.toString(clock.nanoTime()), rest).stream().limit(OTHERS_A_TRIM);
   }
 
   @Override

@@ -52,9 +52,11 @@ public final class Coordination implements Membership, AutoCloseable {
     this.server = server;
     this.options = options;
     expectsSeveralServers = !options.externalEnsemble() && options.ensemble().contains(",");
-    curator = session(options, options.sessionTimeout(), this::crowd).build();
+    var length = new SessionLength(options);
+    curator = session(options, length, this::crowd).build();
     Member self = OwnMachine.member(options, server.isPresent());
-    watcher = new MembershipWatcher(curator, members, self, () -> serverAddress().isPresent());
+    watcher =
+        new MembershipWatcher(curator, length, members, self, () -> serverAddress().isPresent());
     server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
     curator.start();
     reconfiguring =
@@ -235,19 +237,21 @@ public final class Coordination implements Membership, AutoCloseable {
   }
 
   private static CuratorFrameworkFactory.Builder session(
-      CoordinationOptions options, Duration timeout, IntSupplier crowd) {
+      CoordinationOptions options, SessionLength length, IntSupplier crowd) {
     return client(options)
-        .sessionTimeoutMs((int) timeout.toMillis())
-        .connectionTimeoutMs((int) Math.min(timeout.toMillis(), CONNECTION_WAIT.toMillis()))
+        .connectionTimeoutMs(
+            (int) Math.min(options.sessionTimeout().toMillis(), CONNECTION_WAIT.toMillis()))
         .zookeeperFactory(
-            (ensemble, millis, watcher, _) ->
-                new PersistentSession(
-                    ensemble,
-                    millis,
-                    watcher,
-                    clientConfig(options),
-                    crowd,
-                    options.externalEnsemble()))
+            (ensemble, _, watcher, _) ->
+                length.open(
+                    timeout ->
+                        new PersistentSession(
+                            ensemble,
+                            (int) timeout.toMillis(),
+                            watcher,
+                            clientConfig(options),
+                            crowd,
+                            options.externalEnsemble())))
         .namespace(NAMESPACE)
         .defaultData(new byte[0])
         .dontUseContainerParents();

@@ -19,6 +19,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,7 @@ final class MembershipWatcher implements AutoCloseable {
   private static final int STORM_POLL_MILLIS_A_MEMBER = 5;
 
   private final CuratorFramework curator;
+  private final SessionLength length;
   private final MemberList members;
   private final Watcher watcher = this::hear;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -66,9 +68,14 @@ final class MembershipWatcher implements AutoCloseable {
   private int noticesThisSecond;
 
   MembershipWatcher(
-      CuratorFramework curator, MemberList members, Member self, BooleanSupplier runsServer) {
+      CuratorFramework curator,
+      SessionLength length,
+      MemberList members,
+      Member self,
+      BooleanSupplier runsServer) {
     this.runsServer = runsServer;
     this.curator = curator;
+    this.length = length;
     this.members = members;
     this.self = self;
     curator
@@ -86,6 +93,7 @@ final class MembershipWatcher implements AutoCloseable {
             wakeUps.release();
           }
         });
+    members.onChange(() -> length.renewSoonFor(members.size()));
     thread.start();
   }
 
@@ -199,6 +207,10 @@ final class MembershipWatcher implements AutoCloseable {
   private boolean join(Member joining) throws Exception {
     watching = false;
     try {
+      if (curator.checkExists().forPath(PATH) instanceof Stat list
+          && length.renewFor(list.getNumChildren())) {
+        return false;
+      }
       curator
           .create()
           .creatingParentsIfNeeded()

@@ -34,14 +34,26 @@ final class PersistentSession extends ZooKeeper {
       boolean external)
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
-    var paced = new ReconnectBackoff(servers, crowd);
+    var paced = new ReconnectBackoff(servers, crowd, timeoutMillis);
     var real = new CompletableFuture<Testable>();
     if (external) {
       paced.beforeReconnecting(() -> real.join().injectSessionExpiration());
     }
     backoff = paced;
-    super(ensemble, timeoutMillis, watcher, false, paced, config);
+    super(ensemble, timeoutMillis, withoutFarewell(watcher), false, paced, config);
     real.complete(super.getTestable());
+  }
+
+  /**
+   * Curator has one watcher for all its sessions. If the last one's farewell came after the next
+   * had connected, it would count as disconnected for good.
+   */
+  private static Watcher withoutFarewell(Watcher watcher) {
+    return event -> {
+      if (event.getState() != KeeperState.Closed) {
+        watcher.process(event);
+      }
+    };
   }
 
   /**
@@ -66,6 +78,15 @@ final class PersistentSession extends ZooKeeper {
         real.queueEvent(event);
       }
     };
+  }
+
+  /** The servers are not told, so its znodes stay until the next session can replace them. */
+  void giveUp() {
+    backoff.end();
+    // As in any expiry. Curator would else note the disconnection after opening the next session.
+    super.getTestable()
+        .queueEvent(new WatchedEvent(EventType.None, KeeperState.Disconnected, null));
+    super.getTestable().injectSessionExpiration();
   }
 
   @Override

@@ -21,6 +21,9 @@ import org.apache.zookeeper.client.HostProvider;
  * <p>A client with a session also passes over servers that do not answer at once, unless none does.
  * An attempt on a leader that is frozen, or whose machine has died, would cost a third of the
  * session, and outlast the election.
+ *
+ * <p>In a crowd it hurries only if its server has gone. One that hangs up and lives is in an
+ * election, which the crowd's calls would hold up, and after which every session starts afresh.
  */
 final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_NODE = 8;
@@ -36,14 +39,17 @@ final class ReconnectBackoff implements HostProvider {
 
   private final HostProvider servers;
   private final IntSupplier crowd;
-  private final CountDownLatch noMorePauses = new CountDownLatch(1);
+  private final int sessionMillis;
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private InetSocketAddress last;
   private int failures;
   private volatile boolean hasSession;
   private Runnable beforeReconnecting = () -> {};
 
-  ReconnectBackoff(HostProvider servers, IntSupplier crowd) {
+  ReconnectBackoff(HostProvider servers, IntSupplier crowd, int sessionMillis) {
     this.servers = servers;
     this.crowd = crowd;
+    this.sessionMillis = sessionMillis;
   }
 
   /** It runs before a session that has been connected tries another connection. */
@@ -56,14 +62,21 @@ final class ReconnectBackoff implements HostProvider {
     if (hasSession) {
       beforeReconnecting.run();
     }
-    long millis =
-        ThreadLocalRandom.current().nextLong(1 + longestPause(failures++, crowd.getAsInt()));
+    int nodes = crowd.getAsInt();
+    long longest = hasSession ? longestPauseInSession(nodes) : longestPause(failures++, nodes);
     try {
-      noMorePauses.await(millis, TimeUnit.MILLISECONDS);
+      ended.await(ThreadLocalRandom.current().nextLong(1 + longest), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return hasSession ? nextLively() : servers.next(0);
+    last = hasSession ? nextLively() : servers.next(0);
+    return last;
+  }
+
+  private long longestPauseInSession(long nodes) {
+    return nodes >= SessionLength.CROWD && probe(last) == Reaction.ANSWERS
+        ? Math.min(MILLIS_A_NODE * nodes, sessionMillis / 3)
+        : 0;
   }
 
   private InetSocketAddress nextLively() {
@@ -103,7 +116,7 @@ final class ReconnectBackoff implements HostProvider {
   }
 
   void end() {
-    noMorePauses.countDown();
+    ended.countDown();
   }
 
   /** An attempt gets the session's time divided by this. A fifth is short for a busy handshake. */
@@ -115,7 +128,6 @@ final class ReconnectBackoff implements HostProvider {
   @Override
   public void onConnected() {
     hasSession = true;
-    end();
     servers.onConnected();
   }
 

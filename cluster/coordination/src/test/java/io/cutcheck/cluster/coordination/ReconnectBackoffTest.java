@@ -24,7 +24,7 @@ class ReconnectBackoffTest {
     int first = FreePorts.freeBlock(SERVERS);
     List<Integer> ports = IntStream.range(first, first + SERVERS).boxed().toList();
     var addresses = ports.stream().map(port -> new InetSocketAddress(HERE, port)).toList();
-    var backoff = new ReconnectBackoff(new StaticHostProvider(addresses), () -> 1);
+    var backoff = new ReconnectBackoff(new StaticHostProvider(addresses), () -> 1, 6000);
     backoff.onConnected();
 
     try (var _ = new ServerSocket(first, 50, HERE)) {
@@ -43,7 +43,7 @@ class ReconnectBackoffTest {
           Stream.of(frozen, live)
               .map(it -> new InetSocketAddress(HERE, it.getLocalPort()))
               .toList();
-      var backoff = new ReconnectBackoff(new StaticHostProvider(addresses), () -> 1);
+      var backoff = new ReconnectBackoff(new StaticHostProvider(addresses), () -> 1, 6000);
       backoff.onConnected();
 
       // A busy machine may make the live one seem frozen once. Taking turns would give three.

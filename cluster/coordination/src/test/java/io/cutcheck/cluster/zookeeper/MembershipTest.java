@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
+import io.cutcheck.cluster.coordination.Crowd;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
 import java.nio.file.Path;
@@ -71,6 +72,33 @@ class MembershipTest {
     } finally {
       nodes.parallelStream().forEach(Coordination::close);
     }
+  }
+
+  @Test
+  void inACrowdAMemberLengthensItsSessionAndANewcomerJoinsOnlyOnce() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 1);
+        Coordination early =
+            start("--id=a", "--no-keeper", "--keepers", servers.connectString(0))) {
+      servers.start(0);
+      Eventually.holds("it to join", early::ready);
+      assertThat(sessionMillis(early)).isEqualTo(6000);
+      List<String> departed = new CopyOnWriteArrayList<>();
+      early.members().onDeparture(member -> departed.add(member.id()));
+
+      Crowd.list(early, 100);
+      try (Coordination late =
+          start("--id=b", "--no-keeper", "--keepers", servers.connectString(0))) {
+        Eventually.holds("the newcomer to join", late::ready);
+        assertThat(sessionMillis(late)).isEqualTo(18_000);
+        Eventually.holds("a longer session", () -> early.ready() && sessionMillis(early) == 18_000);
+        Eventually.holds("it to be known", () -> late.list().contains(early.self()));
+        assertThat(departed).doesNotContain("b");
+      }
+    }
+  }
+
+  private static int sessionMillis(Coordination node) throws Exception {
+    return node.curator().getZookeeperClient().getZooKeeper().getSessionTimeout();
   }
 
   @Test

@@ -140,7 +140,7 @@ public final class JobStealer {
     lookEverywhere = stealFromLongQueue(nodes, lengths);
     if (!lookEverywhere) {
       lookAtLoneJob(nodes, lengths);
-      tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
+      tasks.clock().sleep(peers.pace(PAUSE_A_NODE.multipliedBy(peers.all().size())));
     }
   }
 
@@ -167,7 +167,9 @@ public final class JobStealer {
    * it in line and unchanged, since at one it may be just about to start.
    */
   private void lookAtLoneJob(List<String> nodes, List<Long> lengths) throws Unavailable {
-    if (!tasks.clock().hasElapsed(LOOK_AT_LONE_JOBS_EVERY, lookedAtLoneJobAtNanos)) {
+    // Nearly every first look finds a job that is under way, and a large cluster has many lookers.
+    Duration rarer = peers.pace(Duration.ZERO).multipliedBy(loneJob == null ? 3 : 0);
+    if (!tasks.clock().hasElapsed(LOOK_AT_LONE_JOBS_EVERY.plus(rarer), lookedAtLoneJobAtNanos)) {
       return;
     }
     lookedAtLoneJobAtNanos = tasks.clock().nanoTime();

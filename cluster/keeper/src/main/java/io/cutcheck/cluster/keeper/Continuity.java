@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.coordination.SessionLength;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -62,11 +63,12 @@ final class Continuity {
       context.keepers().await(this::isNeeded);
       return;
     }
-    try (Arbiter.Session opened = arbiter.open(context.sessionTimeout())) {
+    Duration length = length();
+    try (Arbiter.Session opened = arbiter.open(length)) {
       session = opened;
       sessionOpened.fire();
       boolean hasSeat = false;
-      while (isNeeded() && !opened.hasEnded()) {
+      while (isNeeded() && !opened.hasEnded() && length().compareTo(length) <= 0) {
         if (context.keepers().isBySeats()) {
           List<String> seated = opened.seated();
           if (!hasSeat && seated.size() < Arbiter.SEATS && !seated.contains(context.self())) {
@@ -83,6 +85,11 @@ final class Continuity {
         opened.awaitChange(hasSeat ? LOOK_EVERY : LOOK_AT_SEATS_EVERY);
       }
     }
+  }
+
+  private Duration length() {
+    int members = context.keepers().isBySeats() ? 0 : context.peers().all().size();
+    return SessionLength.among(members, context.sessionTimeout());
   }
 
   /** A node that is no member can't be reached, and must leave its seat to another. */

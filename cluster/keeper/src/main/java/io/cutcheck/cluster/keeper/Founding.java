@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 final class Founding {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration BETWEEN_EXAMINATIONS = Duration.ofMillis(500);
+  private static final int ASKED_TOGETHER = 100;
 
   private final LogContext context;
   private final Arbiter.Session session;
@@ -127,8 +128,9 @@ final class Founding {
     }
   }
 
+  /** A large cluster is asked in groups, so that one node's silence does not void all answers. */
   private void requireBlank() throws IOException, InterruptedException {
-    List<Member> asked =
+    List<Member> doubtful =
         context.peers().all().stream()
             .filter(
                 node ->
@@ -136,6 +138,14 @@ final class Founding {
                         || context.keepers().nodes().contains(node.id())
                         || !blank.contains(node))
             .toList();
+    int from = 0;
+    do {
+      requireBlank(doubtful.subList(from, Math.min(doubtful.size(), from + ASKED_TOGETHER)));
+      from += ASKED_TOGETHER;
+    } while (from < doubtful.size());
+  }
+
+  private void requireBlank(List<Member> asked) throws IOException, InterruptedException {
     var shown =
         context.ask(asked.stream().map(Member::id).toList(), LogCall.SIGHTINGS, context.keeper());
     if (WentBack.among(shown, CatalogView.BLANK).orElse(null) instanceof WentBack evidence) {

@@ -9,7 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -21,6 +25,11 @@ final class KeeperChoice {
 
   private static final Duration REFUSALS_BORNE = Duration.ofMillis(800);
 
+  /** It outlasts a change of leader, which a crowd's handshakes would only make longer. */
+  private static final Duration REFUSALS_BORNE_BY_MANY = Duration.ofSeconds(4);
+
+  private static final Duration DOUBT_EVERY = Duration.ofSeconds(1);
+
   private static final Duration RETURNING = Duration.ofMinutes(2);
 
   private final LogContext context;
@@ -30,6 +39,7 @@ final class KeeperChoice {
   private final Map<String, Long> failedAtNanos = new HashMap<>();
   private final Map<String, Long> refusingSinceNanos = new ConcurrentHashMap<>();
   private final Map<String, Upstream> upstreams = new HashMap<>();
+  private final Semaphore asking = new Semaphore(1);
 
   KeeperChoice(LogContext context, BooleanSupplier servesItself) {
     this.context = context;
@@ -76,6 +86,10 @@ final class KeeperChoice {
     if (context.peers().isLarge() && !call.equals(LogCall.ASK_REBUILD)) {
       breaker.requireTurn();
     }
+    boolean large = context.peers().isLarge();
+    Duration due = Duration.ofMillis(question instanceof LogCall.Poll poll ? poll.waitMillis() : 0);
+    Future<?> doubts =
+        large ? context.tasks().submit(() -> doubt(keeper, due)) : new CompletableFuture<>();
     try {
       A answer = keeper.call(call, question);
       breaker.succeeded();
@@ -87,7 +101,7 @@ final class KeeperChoice {
       // silent.
       long since =
           refusingSinceNanos.computeIfAbsent(keeper.node(), _ -> context.clock().nanoTime());
-      if (context.clock().hasElapsed(REFUSALS_BORNE, since)) {
+      if (context.clock().hasElapsed(large ? REFUSALS_BORNE_BY_MANY : REFUSALS_BORNE, since)) {
         shun(keeper);
       }
       throw e;
@@ -95,6 +109,37 @@ final class KeeperChoice {
       breaker.failed(e);
       shun(keeper);
       throw e;
+    } finally {
+      doubts.cancel(true);
+    }
+  }
+
+  /**
+   * While an answer is overdue, a node of a large cluster asks another keeper whether its own is
+   * silent. Knocks of its own would need a further connection, and a crowd's handshakes can make a
+   * busy keeper seem dead.
+   */
+  private Void doubt(Upstream keeper, Duration due) throws InterruptedException {
+    context.clock().sleep(due);
+    while (!context.peers().isSelf(keeper.node())) {
+      context.clock().sleep(DOUBT_EVERY);
+      // In a task of its own, since an interrupt would cost the connection.
+      context.tasks().once("asking after a keeper", () -> leaveIfAnotherFindsSilent(keeper));
+    }
+    return null;
+  }
+
+  private void leaveIfAnotherFindsSilent(Upstream keeper) throws IOException, InterruptedException {
+    Optional<String> other =
+        order().stream().filter(node -> !node.equals(keeper.node())).findFirst();
+    if (other.isPresent() && asking.tryAcquire()) {
+      try {
+        if (context.calls().call(other.get(), LogCall.IS_SILENT, keeper.node())) {
+          abandon(keeper);
+        }
+      } finally {
+        asking.release();
+      }
     }
   }
 

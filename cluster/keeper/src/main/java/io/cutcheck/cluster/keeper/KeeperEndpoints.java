@@ -41,6 +41,7 @@ final class KeeperEndpoints {
     calls.serve(LogCall.READ, this::read);
     calls.serve(LogCall.WATCH, this::watch);
     calls.serve(LogCall.NEWEST, this::newest);
+    calls.serve(LogCall.IS_SILENT, this::isSilent);
     calls.serve(LogCall.BACKUP, this::backUp);
     calls.serve(LogCall.ASK_REBUILD, this::rebuild);
   }
@@ -127,6 +128,12 @@ final class KeeperEndpoints {
     admit(caller);
     barrier();
     return LogCall.Blocks.of(recent.last().stream().toList());
+  }
+
+  /** It answers from earlier knocks, which all who ask share. */
+  private boolean isSilent(String keeper) {
+    context.peers().find(keeper).ifPresent(context.peers()::knock);
+    return context.peers().isSilent(keeper);
   }
 
   private LogCall.Offer backUp(LogCall.Caller caller) throws IOException, InterruptedException {

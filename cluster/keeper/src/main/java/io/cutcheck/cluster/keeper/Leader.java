@@ -21,6 +21,8 @@ final class Leader implements KeeperRole {
   /** What keeps this keeper from starting may not keep another. */
   private static final Duration LONGEST_START = Duration.ofSeconds(10);
 
+  private static final Duration LONGER_A_BLANK_NODE = Duration.ofMillis(200);
+
   private final LogContext context;
   private final Arbiter.Session session;
   private final Continuity continuity;
@@ -89,10 +91,12 @@ final class Leader implements KeeperRole {
     var blankMembers = new HashSet<Member>();
     long since = context.clock().nanoTime();
     while (!session.hasEnded()) {
+      boolean founding = false;
       try {
         if (chain.head().stopped() != null) {
           show(chain.head().stopped());
         } else if (chain.head().block() == null) {
+          founding = true;
           new Founding(context, session, chain, inbox, blankMembers).run(this::show);
           if (chain.head().block() != null) {
             start.skipChecks();
@@ -112,7 +116,10 @@ final class Leader implements KeeperRole {
           LOG.warn(why.getMessage());
         }
         show(why);
-        if (context.clock().hasElapsed(LONGEST_START, since) && !context.otherKeepers().isEmpty()) {
+        // The next leader would have to ask all of a large cluster's blank nodes again.
+        long asked = founding && context.peers().isLarge() ? context.peers().all().size() : 0;
+        Duration longest = LONGEST_START.plus(LONGER_A_BLANK_NODE.multipliedBy(asked));
+        if (context.clock().hasElapsed(longest, since) && !context.otherKeepers().isEmpty()) {
           return;
         }
       }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.coordination.SessionLength;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -62,8 +63,10 @@ final class LeaderStart {
     }
     replica.catchUp(head);
     if (!headIsNewest) {
-      Duration left = context.sessionTimeout().minus(context.clock().since(sinceNanos));
       List<String> members = replica.read(view -> MemberDuty.listed(view.rows()));
+      Duration left =
+          SessionLength.among(members.size(), context.sessionTimeout())
+              .minus(context.clock().since(sinceNanos));
       context
           .archive()
           .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);

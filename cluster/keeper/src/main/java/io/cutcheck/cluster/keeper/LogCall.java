@@ -29,6 +29,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   static final LogCall<Poll, News> WATCH = new LogCall<>("watch", Poll.class, News.class, LONG);
   static final LogCall<Caller, Blocks> NEWEST =
       new LogCall<>("newest", Caller.class, Blocks.class, LONG);
+  static final LogCall<String, Boolean> IS_SILENT =
+      new LogCall<>("is-silent", String.class, Boolean.class, SHORT);
   static final LogCall<Caller, Offer> BACKUP =
       new LogCall<>("backup", Caller.class, Offer.class, WHOLE_CATALOG);
   static final LogCall<Repair, Repaired> ASK_REBUILD =

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
@@ -58,6 +60,30 @@ class LargeClusterTest {
           log.start(holder);
           cluster.clock().sleep(Duration.ofSeconds(10));
           assertThat(log.asksForRebuild("n0")).isTrue();
+        });
+  }
+
+  @Test
+  void nodesLeaveAKeeperThatTheOthersFindSilentThoughItsSessionLives() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          SimulatedLog log = founded(cluster);
+          String leader = log.service("n9").status().leader();
+          String silent =
+              log.keepers().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+          List<String> others = log.nodes.stream().filter(node -> !node.equals(silent)).toList();
+          others.forEach(node -> cluster.network().cut(node, silent));
+
+          long start = cluster.clock().nanoTime();
+          var reads = new ArrayList<Future<?>>();
+          for (String node : others) {
+            reads.add(cluster.clients().submit(() -> log.read(node, new Ledger.Last())));
+          }
+          for (Future<?> read : reads) {
+            read.get();
+          }
+          assertThat(cluster.clock().since(start)).isLessThan(Duration.ofSeconds(5));
         });
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,9 @@ final class Preconditions {
 
   /** Reading every manifest is slow, so a refusal stands this long among the same members. */
   private static final Duration REFUSAL_STANDS = Duration.ofSeconds(30);
+
+  /** One node's silence voids only its own group's answers. */
+  private static final int AUDITED_TOGETHER = 50;
 
   private record Refusal(UpgradeRefused reason, List<Member> members, long atNanos) {}
 
@@ -129,8 +133,10 @@ final class Preconditions {
         survey.peers().all().stream()
             .filter(node -> !survey.peers().isLarge() || !withNothingOld.contains(node))
             .toList();
-    survey.audit(doubtful);
-    withNothingOld.addAll(doubtful);
+    for (var group : doubtful.stream().gather(Gatherers.windowFixed(AUDITED_TOGETHER)).toList()) {
+      survey.audit(group);
+      withNothingOld.addAll(group);
+    }
     if (bucket.isPresent()) {
       bucket.get().requireUnused();
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +52,7 @@ final class NodeStatusCollector {
   Heard ofAll(List<Member> members) throws InterruptedException {
     try {
       heard.put(peers.self().id(), own.get());
-      await(groups(unheard(members)).stream().map(g -> through(g.getFirst(), g)).toList(), ROUND);
+      await(groups(unheard(members)).stream().map(g -> through(delegateOf(g), g)).toList(), ROUND);
       var delegates = new ArrayList<>(members);
       delegates.removeIf(node -> !heard.containsKey(node.id()) || peers.isSelf(node.id()));
       Collections.shuffle(delegates);
@@ -85,6 +86,11 @@ final class NodeStatusCollector {
   private static List<List<Member>> groups(List<Member> members) {
     int size = Math.max(1, Math.ceilDiv(members.size(), GROUPS));
     return members.stream().gather(Gatherers.windowFixed(size)).toList();
+  }
+
+  /** A keeper has better things to do than a group's handshakes. */
+  private static Member delegateOf(List<Member> group) {
+    return Collections.min(group, Comparator.comparing(Member::runsZooKeeper));
   }
 
   private Question directly(Member node) {

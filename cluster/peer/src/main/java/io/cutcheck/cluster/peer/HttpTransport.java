@@ -36,6 +36,9 @@ public final class HttpTransport implements Transport {
 
   private static final int CONNECT_MILLIS = 2000;
 
+  /** Most of its calls are the first to a peer, for which a network may have to find a way. */
+  private static final int LARGE_CLUSTERS_CONNECT_MILLIS = 5000;
+
   private final Membership membership;
   private final String authorization;
   private final SSLSocketFactory tls;
@@ -60,7 +63,11 @@ public final class HttpTransport implements Transport {
     connection.setRequestProperty(TO_SESSION, sessionOf(peer));
     connection.setRequestProperty(FROM_SESSION, sessionOf(membership.self()));
     connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout((int) Math.min(CONNECT_MILLIS, silence.toMillis()));
+    int connectMillis =
+        membership.list().size() < MemberIndex.LARGE
+            ? CONNECT_MILLIS
+            : LARGE_CLUSTERS_CONNECT_MILLIS;
+    connection.setConnectTimeout((int) Math.min(connectMillis, silence.toMillis()));
     connection.setReadTimeout((int) silence.toMillis());
     if (body != null) {
       connection.setDoOutput(true);

@@ -56,6 +56,7 @@ public final class Peers {
   private static final Duration SLOW_KNOCK = Duration.ofMillis(250);
 
   private static final Duration SLOW_FOR = Duration.ofMinutes(1);
+  private static final Duration IN_TOUCH_FOR = Duration.ofSeconds(25);
 
   private static final Duration FORMER_MEMBERS_SILENCE = Duration.ofSeconds(1);
   private static final Duration A_ROUTINE_CALL = Duration.ofMillis(20);
@@ -71,6 +72,7 @@ public final class Peers {
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> knockedAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Long> slowAtNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> heardAtNanos = new ConcurrentHashMap<>();
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> leftAtNanos = new ConcurrentHashMap<>();
   private final Map<String, Member> formerMembers = new ConcurrentHashMap<>();
@@ -314,11 +316,7 @@ public final class Peers {
 
   private void awaitKnock(Member peer) throws InterruptedException {
     long start = clock.nanoTime();
-    // In a large cluster most knocks begin with a handshake.
-    boolean slow =
-        isLarge()
-            || !clock.hasElapsed(SLOW_FOR, slowAtNanos.getOrDefault(peer.id(), startedAtNanos));
-    Duration patience = SILENT_AFTER.multipliedBy(slow ? 2 : 1);
+    Duration patience = patienceWith(peer.id());
     var answered = new CountDownLatch(1);
     tasks.once(
         "a knock",
@@ -335,6 +333,17 @@ public final class Peers {
       failedAtNanos.put(peer.id(), clock.nanoTime());
       silenceListeners.forEach(listener -> listener.accept(peer.id()));
     }
+  }
+
+  /** In a large cluster most knocks begin with a handshake, and many with finding the way. */
+  private Duration patienceWith(String node) {
+    if (isLarge()) {
+      return heardAtNanos.get(node) instanceof Long heard && !clock.hasElapsed(IN_TOUCH_FOR, heard)
+          ? SILENT_AFTER.multipliedBy(2)
+          : KNOCK_SILENCE;
+    }
+    boolean slow = !clock.hasElapsed(SLOW_FOR, slowAtNanos.getOrDefault(node, startedAtNanos));
+    return SILENT_AFTER.multipliedBy(slow ? 2 : 1);
   }
 
   /** Whether a knock has just gone unanswered, and none has been answered since. */
@@ -443,7 +452,9 @@ public final class Peers {
           pulse.get();
         }
       }
-      return answer.get();
+      T result = answer.get();
+      heardAtNanos.put(peer.id(), clock.nanoTime());
+      return result;
     } catch (ExecutionException e) {
       throw failure(peer, e.getCause());
     } catch (InterruptedException e) {
