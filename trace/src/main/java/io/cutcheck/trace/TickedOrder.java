@@ -11,26 +11,18 @@ public final class TickedOrder {
   private final Trace plain;
   private final ClockTicks ticks;
   private final int realEvents;
-  private final int[] firstNeed;
-  private final int[] needs;
   private final TopologicalSort.Sorted sorted;
+
+  // Made when first asked for. Many questions need only the ranks and the ticks.
+  private int[] firstNeed;
+  private int[] needs;
 
   /** The ticks must not contradict the run. */
   TickedOrder(Trace plain, ClockTicks ticks) {
     this.plain = plain;
     this.ticks = ticks;
     this.realEvents = plain.events().count();
-    int[] latestTick = new int[realEvents];
-    for (int event = 0; event < realEvents; event++) {
-      latestTick[event] = ticks.lastInPast(event);
-    }
-    this.sorted = sortBy(latestTick);
-    this.firstNeed = new int[realEvents + ticks.count() + 1];
-    int[] edges = new int[plain.messages().count() + realEvents + 1];
-    for (int process = 0; process < plain.events().processCount(); process++) {
-      addNeedsOfEvents(process, latestTick, edges);
-    }
-    this.needs = withNeedsOfTicks(edges, latestTick);
+    this.sorted = sortByTicks();
   }
 
   /** The run without the ticks. */
@@ -44,11 +36,13 @@ public final class TickedOrder {
 
   /** By event or tick, its first place in {@link #needs}; and the total. Shared: only read it. */
   public int[] firstNeed() {
+    link();
     return firstNeed;
   }
 
   /** What each event or tick needs besides its predecessor. Shared: only read it. */
   public int[] needs() {
+    link();
     return needs;
   }
 
@@ -56,11 +50,22 @@ public final class TickedOrder {
     return sorted;
   }
 
+  private synchronized void link() {
+    if (needs == null) {
+      firstNeed = new int[realEvents + ticks.count() + 1];
+      int[] edges = new int[plain.messages().count() + realEvents + 1];
+      for (int process = 0; process < plain.events().processCount(); process++) {
+        addNeedsOfEvents(process, edges);
+      }
+      needs = withNeedsOfTicks(edges);
+    }
+  }
+
   /** Each tick, and then the events whose past ends with it, in the run's own order. */
-  private TopologicalSort.Sorted sortBy(int[] latestTick) {
+  private TopologicalSort.Sorted sortByTicks() {
     int[] next = new int[ticks.count() + 2];
-    for (int tick : latestTick) {
-      next[tick + 1]++;
+    for (int event = 0; event < realEvents; event++) {
+      next[ticks.lastInPast(event) + 1]++;
     }
     int[] order = new int[realEvents + ticks.count()];
     int[] ranks = new int[order.length];
@@ -70,14 +75,14 @@ public final class TickedOrder {
       order[next[tick] - 1] = eventOf(tick);
     }
     for (int event : plain.order()) {
-      ranks[event] = next[latestTick[event]]++;
+      ranks[event] = next[ticks.lastInPast(event)]++;
       order[ranks[event]] = event;
     }
     return new TopologicalSort.Sorted(order, ranks);
   }
 
   /** An event needs a tick only if its own timestamp is what first puts that in its past. */
-  private void addNeedsOfEvents(int process, int[] latestTick, int[] edges) {
+  private void addNeedsOfEvents(int process, int[] edges) {
     int[] receipts = plain.messages().firstReceipts();
     int[] sends = plain.messages().sendsReceived();
     int known = 0;
@@ -90,7 +95,7 @@ public final class TickedOrder {
         edges[count + more] = sends[receipts[event] + more];
       }
       count += receipts[event + 1] - receipts[event];
-      int latest = latestTick[event];
+      int latest = ticks.lastInPast(event);
       edges[count] = eventOf(latest);
       firstNeed[event + 1] =
           count + ((known - latest & ~(ticks.lastBefore(event) - latest)) >>> 31);
@@ -99,7 +104,8 @@ public final class TickedOrder {
   }
 
   /** A tick need not name an event if it, or an earlier tick, needs a later one of that process. */
-  private int[] withNeedsOfTicks(int[] edges, int[] room) {
+  private int[] withNeedsOfTicks(int[] edges) {
+    int[] room = new int[realEvents];
     Events events = plain.events();
     int count = 0;
     for (int process = 0; process < events.processCount(); process++) {

@@ -1,6 +1,8 @@
 package io.cutcheck.detect.order;
 
+import io.cutcheck.trace.ClockTicks;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.TickedOrder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
@@ -11,6 +13,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 public final class BackwardWalk {
   /** The timeline costs two passes over the run, which a few walks do not repay. */
   private static final int EVENTS_PER_VISIT = 16;
+
+  private static final int TRAIL_HOPS = 5;
 
   private final EventOrder order;
   private final Events events;
@@ -24,10 +28,14 @@ public final class BackwardWalk {
   private long visited;
   private Timeline timeline;
 
+  /** Null unless the run is under a skew. */
+  private final ClockTicks ticks;
+
   public BackwardWalk(EventOrder order) {
     this.order = order;
     this.events = order.events();
     this.ranks = order.ranks();
+    this.ticks = order.trace().ticked().map(TickedOrder::ticks).orElse(null);
     this.reached = new int[events.processCount()];
     this.scanned = new int[events.processCount()];
   }
@@ -39,11 +47,37 @@ public final class BackwardWalk {
 
   /** Quick, and true only if {@link #needs} is. */
   boolean surelyNeeds(int start, int goal) {
-    return timeline != null && timeline.until(goal) < timeline.since(start);
+    if (timeline != null) {
+      return timeline.until(goal) < timeline.since(start);
+    }
+    return ticks != null
+        && Math.max(start, goal) < events.first(events.processCount() - 1)
+        && ticks.firstAfter(goal) <= ticks.lastInPast(start);
   }
 
   /** Whether every cut that has the one event has the goal. Both are open. */
   public boolean needs(int start, int goal) {
+    return isOnTrail(start, goal) || search(start, goal);
+  }
+
+  /** A cause is mostly a few hops back, each the last message that somebody had received. */
+  private boolean isOnTrail(int start, int goal) {
+    Edges needs = order.needs();
+    int end = events.first(events.processOf(goal) + 1);
+    for (int hop = 0, event = start; hop < TRAIL_HOPS; hop++) {
+      int edge = needs.first(event + 1) - 1;
+      if (edge < needs.first(events.first(events.processOf(event)))) {
+        return false;
+      }
+      event = needs.target(edge);
+      if (goal <= event && event < end) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean search(int start, int goal) {
     for (int i = 0; i < queue.size(); i++) {
       reached[queue.getInt(i)] = 0;
       scanned[queue.getInt(i)] = 0;

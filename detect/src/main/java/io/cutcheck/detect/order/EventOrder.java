@@ -27,7 +27,7 @@ public final class EventOrder {
 
   private final Trace trace;
   private final Events events;
-  private final Edges needs;
+
   private final int[] least;
   private final int[] greatest;
   private final int[] sweep;
@@ -38,6 +38,11 @@ public final class EventOrder {
   private final Recomputable<Timeline> timeline = new Recomputable<>(() -> new Timeline(this));
   private final Recomputable<RankedEdges> ranked = new Recomputable<>(() -> new RankedEdges(this));
   private int[] ranks;
+
+  /**
+   * Null until those of a skew are asked for. Threads may race to wrap them, which does no harm.
+   */
+  private Edges needs;
 
   private EventOrder withoutTicks = this;
 
@@ -55,7 +60,7 @@ public final class EventOrder {
   }
 
   private EventOrder(EventOrder parent, Implications implications, int[] least, int[] greatest) {
-    this.needs = implications.hasEdges() ? implications.joinedWith(parent.needs) : parent.needs;
+    this.needs = implications.hasEdges() ? implications.joinedWith(parent.needs()) : parent.needs();
     this.events = parent.events;
     this.forbiddenAfter = (BitSet) parent.forbiddenAfter.clone();
     implications.markForbidden(forbiddenAfter);
@@ -79,9 +84,8 @@ public final class EventOrder {
 
   /** The cuts of this whole run under a skew. */
   public EventOrder withTicks(Trace ticked) {
-    TickedOrder ticks = ticked.ticked().orElseThrow();
-    EventOrder order =
-        new EventOrder(ticked, new Edges(ticks.firstNeed(), ticks.needs()), ticked.order(), false);
+
+    EventOrder order = new EventOrder(ticked, null, ticked.order(), false);
     order.withoutTicks = this;
     return order;
   }
@@ -119,7 +123,7 @@ public final class EventOrder {
    * kept.
    */
   public MovingCut frontier(boolean rising, Implications implications) {
-    Edges edges = rising ? needs : neededBy();
+    Edges edges = rising ? needs() : neededBy();
     int[] low = new int[least.length];
     int[] high = new int[least.length];
     Arrays.setAll(low, process -> Math.max(least[process], implications.least[process]));
@@ -165,7 +169,7 @@ public final class EventOrder {
   /** A frontier that rises or falls from this cut. */
   public MovingCut frontierAt(boolean rising, int[] cut) {
     return new MovingCut(
-        events(), rising ? needs : neededBy(), rising, cut, rising ? greatest : least);
+        events(), rising ? needs() : neededBy(), rising, cut, rising ? greatest : least);
   }
 
   /** The least cut from these states on, or the greatest up to them; null if there is none. */
@@ -205,7 +209,13 @@ public final class EventOrder {
 
   /** From each event to those it needs besides its predecessor. Either end may not be open. */
   public Edges needs() {
-    return needs;
+    Edges known = needs;
+    if (known == null) {
+      TickedOrder ticks = trace.ticked().orElseThrow();
+      known = new Edges(ticks.firstNeed(), ticks.needs());
+      needs = known;
+    }
+    return known;
   }
 
   /** {@link #needs}, turned round. */
@@ -214,9 +224,9 @@ public final class EventOrder {
   }
 
   private Edges reverse() {
-    return needs.areOf(trace.messages())
+    return needs().areOf(trace.messages())
         ? Edges.toReceives(trace.messages(), events.count())
-        : needs.reversed();
+        : needs().reversed();
   }
 
   public Timeline timeline() {

@@ -16,10 +16,13 @@ public final class Batch {
   /** The rows 0, 1, 2 and so on. Only read it. */
   public static final int[] ALL_ROWS = IntStream.range(0, CAPACITY).toArray();
 
+  public static final int NO_SLOT = -1;
+
   private int[][] columns = new int[16][];
   private final IntArrayList slots = new IntArrayList();
   private int[] windows = new int[0];
   private int size;
+  private int splitSlot = NO_SLOT;
 
   public int size() {
     return size;
@@ -47,6 +50,15 @@ public final class Batch {
   /** The first slot of each window. Only read it. */
   public int[] windows() {
     return windows;
+  }
+
+  /** The one range in which all rows differ from the cases that they are parts of, if any. */
+  public int splitSlot() {
+    return splitSlot;
+  }
+
+  public void setSplitSlot(int slot) {
+    splitSlot = slot;
   }
 
   public void addWindow(int slot) {

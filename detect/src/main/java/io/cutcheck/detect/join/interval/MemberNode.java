@@ -20,4 +20,17 @@ public final class MemberNode extends Node {
       low[row] = value.applyAsLong(member[row]);
     }
   }
+
+  /** The same from a table, in a loop that calls nothing. */
+  public static Node lookingUp(NameSlot name, int[] table) {
+    return new Node(true) {
+      @Override
+      public void evaluate(Batch batch) {
+        int[] member = batch.column(name.slot());
+        for (int row = 0; row < batch.size(); row++) {
+          low[row] = table[member[row]];
+        }
+      }
+    };
+  }
 }

@@ -1,9 +1,10 @@
 package io.cutcheck.detect.join.interval;
 
 import io.cutcheck.detect.join.column.StateFunction;
+import io.cutcheck.trace.Timestamps;
 
 /** Reads what the run keeps for every state. Over a range of states, it must never fall. */
-public final class PerStateNode extends Node {
+public class PerStateNode extends Node {
   private final StateRange state;
   private final StateFunction function;
 
@@ -11,6 +12,18 @@ public final class PerStateNode extends Node {
     super(state.isSingle());
     this.state = state;
     this.function = function;
+  }
+
+  /** These are read at scattered states, and a loop that calls nothing overlaps more misses. */
+  public static Node ofTimestamps(StateRange state, Timestamps times) {
+    return new PerStateNode(state, times::floorAt) {
+      @Override
+      void read(int[] process, int[] at, long[] values, int size) {
+        for (int row = 0; row < size; row++) {
+          values[row] = times.floorAt(process[row], at[row]);
+        }
+      }
+    };
   }
 
   @Override
@@ -22,7 +35,7 @@ public final class PerStateNode extends Node {
     }
   }
 
-  private void read(int[] process, int[] at, long[] values, int size) {
+  void read(int[] process, int[] at, long[] values, int size) {
     for (int row = 0; row < size; row++) {
       values[row] = function.valueAt(process[row], at[row]);
     }

@@ -12,7 +12,7 @@ import io.cutcheck.detect.join.column.Steps;
 public record Split(
     int slot, int process, Steps steps, int first, int count, int offset, long weight) {
   /** In place of a range's slot: split the cuts, by the state of a process. */
-  public static final int OF_CUT = -1;
+  public static final int OF_CUT = Batch.NO_SLOT;
 
   /** A name's own range comes first, as narrowing it often settles the members of an aggregate. */
   private static final int OWN_RANGE_FACTOR = 64;

@@ -146,6 +146,7 @@ final class Halving implements Stage {
     } else if (stuck > 0) {
       // An aggregate gets summaries once it has been evaluated often, so these may be decided now.
       round.parts.copy(batch, closed, stuck);
+      round.parts.setSplitSlot(Batch.NO_SLOT);
       settle(round.parts, depth + 1);
     }
     split(batch, round, depth);
@@ -171,12 +172,17 @@ final class Halving implements Stage {
 
   private void split(Batch batch, Round round, int depth) {
     Splits splits = round.splits;
+    int leastSlot = Integer.MAX_VALUE;
+    int greatestSlot = Split.OF_CUT;
     for (int row = 0; row < batch.size(); row++) {
       if (splits.of(row) instanceof Split split) {
         boolean ofCut = split.slot() == Split.OF_CUT;
         round.slotOfRow[row] = ofCut ? windowOf(batch, row, split.process()) : split.slot();
+        leastSlot = Math.min(leastSlot, split.slot());
+        greatestSlot = Math.max(greatestSlot, split.slot());
       }
     }
+    round.parts.setSplitSlot(leastSlot == greatestSlot ? leastSlot : Batch.NO_SLOT);
     for (int row = 0; row < batch.size(); row++) {
       if (splits.of(row) instanceof Split split) {
         splitRow(batch, row, split, round, depth);

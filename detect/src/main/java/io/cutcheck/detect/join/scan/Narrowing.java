@@ -89,8 +89,8 @@ final class Narrowing implements Stage {
   /** Nothing reads a message's window, so it only has to meet those that could leave it empty. */
   private void byWindows(Batch batch, boolean byOrder) {
     for (int window : batch.windows()) {
-      boolean isRead = !isOfMessage(window);
-      boolean mayEmpty = !isRead && bounds.lacksAnEvent(batch, window);
+      boolean isRead = isWorthNarrowing(batch, window);
+      boolean mayEmpty = isOfMessage(window) && bounds.lacksAnEvent(batch, window);
       for (int other : batch.windows()) {
         if (other != window && (isRead || mayEmpty && isOfMessage(other))) {
           bounds.narrowByWindow(
@@ -105,6 +105,11 @@ final class Narrowing implements Stage {
     }
     Arrays.fill(empty, 0, batch.size(), 0);
     dropEmpty(batch);
+  }
+
+  /** The others have narrowed a window before it was split, and its parts tell it nothing new. */
+  private boolean isWorthNarrowing(Batch batch, int window) {
+    return window != batch.splitSlot() && !isOfMessage(window);
   }
 
   private boolean isOfMessage(int window) {
@@ -123,7 +128,7 @@ final class Narrowing implements Stage {
       batch.keep(kept, count);
     }
     for (int window : batch.windows()) {
-      if (!isOfMessage(window)) {
+      if (isWorthNarrowing(batch, window)) {
         bounds.narrowByTicks(
             batch.column(window), batch.column(window + 1), batch.column(window + 2), batch.size());
       }

@@ -188,7 +188,7 @@ final class Scope {
   private Node keyNumber(Scalar.KeyNumber number) {
     if (number.key() instanceof Scalar.OfKey(BoundName name, _)) {
       int[] numbers = context.indexes.keyNumbers(name.map(), number.map());
-      return new MemberNode(slots.get(name), key -> numbers[key]);
+      return MemberNode.lookingUp(slots.get(name), numbers);
     }
     return new KeyNumberNode(compile(number.key()), number.map(), number.keyIsText());
   }
@@ -222,7 +222,7 @@ final class Scope {
           range.isSingle() ? new PerStateNode(range, context.trace.labels()::codeAt) : column(read);
       case TS ->
           range.isSingle() || context.indexes.timestampsNeverFall()
-              ? new PerStateNode(range, context.trace.timestamps()::floorAt)
+              ? PerStateNode.ofTimestamps(range, context.trace.timestamps())
               : column(read);
       case RANK -> ofEvent(range, event -> context.ranks[event]);
       case FIRST_TICK -> ofEvent(range, context.order.timeline()::since);
