@@ -6,8 +6,10 @@ import io.cutcheck.query.Expr.Domain;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -20,6 +22,9 @@ final class BindingScope {
 
     /** Unless it {@link #isReadWhole}, messages that agree on these are alike to the query. */
     final Set<MessageAttribute> attributesRead = new LinkedHashSet<>();
+
+    /** For a key: the maps that are read at it, each with the key's numbers there. */
+    final Map<EntryFinder, int[]> mapsRead = new LinkedHashMap<>();
 
     private boolean readWhole;
     private int value;

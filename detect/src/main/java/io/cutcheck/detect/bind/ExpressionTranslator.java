@@ -226,6 +226,14 @@ final class ExpressionTranslator {
 
   private Supplier<Formula> junction(boolean all, List<Expr> operands) {
     List<Supplier<Formula>> parts = Lists.map(operands, this::formula);
+    if (all && parts.size() == 2) {
+      Supplier<Formula> first = parts.getFirst();
+      Supplier<Formula> second = parts.getLast();
+      return () -> {
+        Formula bound = first.get();
+        return AggregateLoop.isFalse(bound) ? bound : formulas.and(bound, second.get());
+      };
+    }
     return () -> {
       List<Formula> bound = new ArrayList<>(parts.size());
       for (Supplier<Formula> part : parts) {

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
  * those entries replaced by their zeros, and is bound that way once for all of them.
  */
 final class KeyHolders {
-  private record Lookup(MapVariable map, EntryIndex index, Supplier<Term> key, boolean text) {}
+  private record Lookup(EntryFinder finder, IntSupplier key) {}
 
   private final ExpressionTranslator translator;
   private final String name;
@@ -59,17 +60,17 @@ final class KeyHolders {
   Optional<int[]> find() {
     found.clear();
     for (Lookup lookup : lookups) {
-      if (!(lookup.key.get() instanceof Term.Constant(long key))) {
+      int key = lookup.key.getAsInt();
+      if (key == ReadTranslator.VARYING_KEY) {
         return Optional.empty();
       }
-      MapVariable map = lookup.map;
-      addHolders(lookup.index, lookup.text ? map.keyOfCode(key) : map.keyOfInteger(key));
+      addHolders(lookup.finder, key);
     }
     return lookups.isEmpty() ? Optional.empty() : Optional.of(found.toIntArray());
   }
 
-  private void addHolders(EntryIndex index, int key) {
-    int[] origins = translator.values.indexes.origins();
+  private void addHolders(EntryFinder finder, int key) {
+    EntryIndex index = finder.index;
     int end = key < 0 ? 0 : index.firstOfKey(key + 1);
     for (int slot = key < 0 ? 0 : index.firstOfKey(key); slot < end; ) {
       int holder = index.process(slot);
@@ -78,7 +79,7 @@ final class KeyHolders {
       if (place < 0) {
         found.add(~place, holder);
       }
-      slot = index.slotAt(origins[holder + 1] - 1, slot, end, slot + 1) + 1;
+      slot = finder.endSlot(key, holder, slot + 1);
     }
   }
 
@@ -130,11 +131,7 @@ final class KeyHolders {
         && read.state().boundName().equals(Optional.of(name))
         && isShared(key)
         && lookups.add(
-            new Lookup(
-                map,
-                translator.values.indexes.entriesOf(map),
-                translator.term(key),
-                translator.isText(key)));
+            new Lookup(translator.values.finderOf(map), translator.reads.keyNumber(map, key)));
   }
 
   /** A condition that follows from this one, and is the same for all members. */

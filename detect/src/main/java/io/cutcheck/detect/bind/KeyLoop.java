@@ -2,9 +2,12 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
+import io.cutcheck.detect.formula.Operation;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -22,12 +25,17 @@ import java.util.stream.IntStream;
 final class KeyLoop extends AggregateLoop {
   private static final int WORK_PER_KEY = 40;
   private static final int WORDS_PER_BUCKET = 8;
+  private static final int FEW_KEYS = 8;
 
   /** Sorting one change takes as long as passing so many keys in a bit set. */
   private static final int KEYS_PER_SORTED = 1024;
 
   private final MapVariable map;
+
+  /** Null if an absent key would add nothing anyway. */
   private final MapReads presence;
+
+  private final int[] block = new int[EntryFinder.BLOCK];
   private final long sign;
 
   /** The sides of a required equality such as {@code r // 1000 == k}; null if there is none. */
@@ -43,7 +51,10 @@ final class KeyLoop extends AggregateLoop {
     super(translator, aggregate, 0);
     this.sign = sign;
     this.map = translator.trace.maps().get(RunSchema.mapOf(aggregate.domain()));
-    this.presence = new MapReads(map, true, translator.values.indexes, formulas);
+    this.presence =
+        source == null || needsOwnEntry(aggregate)
+            ? null
+            : new MapReads(translator.values.finderOf(map), true, formulas);
     RequiredEquality lookup =
         RequiredEquality.forLookup(
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
@@ -61,6 +72,9 @@ final class KeyLoop extends AggregateLoop {
         .forgettingSmallResults(
             () -> {
               for (int at = 0; at < keys.length && !result.isSettled(); at++) {
+                if (at % EntryFinder.BLOCK == 0 && keys.length - at > FEW_KEYS) {
+                  fetch(keys, at, state == null ? 0 : state.process());
+                }
                 add(keys[at], state, result);
               }
             });
@@ -115,9 +129,49 @@ final class KeyLoop extends AggregateLoop {
     return Arrays.copyOf(keys, count);
   }
 
+  private void fetch(int[] keys, int from, int process) {
+    int count = Math.min(block.length, keys.length - from);
+    slot.mapsRead.forEach(
+        (finder, numbers) -> {
+          for (int at = 0; at < count; at++) {
+            block[at] = Math.max(0, numbers[keys[from + at]]);
+          }
+          finder.fetch(block, count, process);
+        });
+  }
+
+  /** Whether it sums the member's entry, or compares that so that its zero fails. */
+  private boolean needsOwnEntry(Expr.Aggregate aggregate) {
+    return aggregate.fold() == Expr.Fold.SUM && isOwnEntry(aggregate.body())
+        || Lists.any(
+            Conjuncts.requiredBy(aggregate),
+            it ->
+                it instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
+                    && isOwnEntry(left)
+                    && failsAtZero(relation, right));
+  }
+
+  private boolean isOwnEntry(Expr expr) {
+    return expr instanceof Expr.MapEntry entry
+        && entry.map().map().equals(map.name())
+        && slot.domain.source().equals(Optional.of(entry.map().state()))
+        && entry.key() instanceof Expr.KeyName key
+        && key.name().equals(slot.name);
+  }
+
+  private static boolean failsAtZero(Relation relation, Expr right) {
+    return switch (right) {
+      case Expr.IntegerLiteral it -> Operation.of(relation).applyAsLong(0, it.value()) == 0;
+      case Expr.StringLiteral it ->
+          relation == (it.value().isEmpty() ? Relation.NOT_EQUAL : Relation.EQUAL);
+      default -> false;
+    };
+  }
+
   private void add(int key, BoundState state, Accumulator result) {
     formulas.meter().charge(WORK_PER_KEY);
-    Formula present = state == null ? Formula.TRUE : FormulaFactory.of(presence.atKey(state, key));
+    Formula present =
+        presence == null ? Formula.TRUE : FormulaFactory.of(presence.atKey(state, key));
     if (!isFalse(present)) {
       slot.bind(key);
       Term.Option member = member();

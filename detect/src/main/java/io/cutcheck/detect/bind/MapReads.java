@@ -5,7 +5,6 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.join.column.EntryIndex;
-import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -26,6 +25,7 @@ final class MapReads {
 
   private final MapVariable map;
   private final boolean presence;
+  private final EntryFinder finder;
   private final EntryIndex index;
   private final int[] origins;
   private final FormulaFactory formulas;
@@ -39,11 +39,12 @@ final class MapReads {
   private BoundState lastState;
   private Term lastRead;
 
-  MapReads(MapVariable map, boolean presence, RunIndexes indexes, FormulaFactory formulas) {
-    this.map = map;
+  MapReads(EntryFinder finder, boolean presence, FormulaFactory formulas) {
+    this.finder = finder;
+    this.map = finder.map;
     this.presence = presence;
-    this.index = indexes.entriesOf(map);
-    this.origins = indexes.origins();
+    this.index = finder.index;
+    this.origins = finder.origins;
     this.formulas = formulas;
   }
 
@@ -78,9 +79,9 @@ final class MapReads {
       return state.number() + 1;
     }
     int number = keyOf(value, text);
-    int slot = number < 0 ? 0 : firstSlot(number, state.process(), state.number() + 1);
-    return number >= 0 && slot < firstSlot(number, state.process() + 1, 0)
-        ? stateOf(slot)
+    int slot = number < 0 ? 0 : finder.firstSlot(number, state.process(), state.number() + 1);
+    return number >= 0 && slot < finder.firstSlot(number, state.process() + 1, 0)
+        ? stateOf(slot, state)
         : Integer.MAX_VALUE;
   }
 
@@ -99,9 +100,8 @@ final class MapReads {
   }
 
   private Term atCut(BoundState state, int key) {
-    int from = firstSlot(key, state.process(), 0);
-    int to =
-        index.slotAt(origins[state.process() + 1] - 1, from, index.firstOfKey(key + 1), from) + 1;
+    int from = finder.firstSlot(key, state.process(), 0);
+    int to = finder.endSlot(key, state.process(), from);
     if (from == to) {
       return TermFactory.ZERO;
     }
@@ -129,8 +129,8 @@ final class MapReads {
       if (number >= 0 && !state.fixed()) {
         addChanges(
             state,
-            firstSlot(number, process, first + 1),
-            firstSlot(number, process + 1, 0),
+            finder.firstSlot(number, process, first + 1),
+            finder.firstSlot(number, process + 1, 0),
             key.end(step));
       }
     }
@@ -156,7 +156,7 @@ final class MapReads {
   private void addChanges(BoundState state, int fromSlot, int toSlot, int end) {
     int limit = Math.min(end - 1, origins[state.process() + 1] - origins[state.process()] - 1);
     for (int slot = fromSlot; slot < toSlot; slot++) {
-      int shows = state.reaching(stateOf(slot));
+      int shows = state.reaching(stateOf(slot, state));
       if (shows > limit) {
         return;
       }
@@ -171,22 +171,15 @@ final class MapReads {
     return TermFactory.of(steps);
   }
 
-  /** The first slot of the key's changes that is not before this state of this process. */
-  private int firstSlot(int key, int process, int state) {
-    return index.slotAt(
-            origins[process] + state - 1, index.firstOfKey(key), index.firstOfKey(key + 1), -1)
-        + 1;
-  }
-
   private long valueAt(int key, int process, int state) {
-    int end = key < 0 ? 0 : firstSlot(key, process, state + 1);
+    int end = key < 0 ? 0 : finder.firstSlot(key, process, state + 1);
     return key >= 0 && end > index.firstOfKey(key) && index.process(end - 1) == process
         ? after(end - 1)
         : 0;
   }
 
-  private int stateOf(int slot) {
-    return index.steps().start(slot) - origins[index.process(slot)];
+  private int stateOf(int slot, BoundState holder) {
+    return index.steps().start(slot) - origins[holder.process()];
   }
 
   private long after(int slot) {

@@ -20,11 +20,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /** Translates the expressions that read the run: states, maps, keys and messages. */
 final class ReadTranslator {
+  /** In place of the number of a key that depends on the cut. */
+  static final int VARYING_KEY = Integer.MIN_VALUE;
+
   /** A column of vector clocks, as the identity of a {@link StateColumn}. */
   private record LastBefore(int process) {}
 
@@ -119,7 +123,7 @@ final class ReadTranslator {
     MapReads reads =
         maps.computeIfAbsent(
             List.of(map.map(), presence),
-            _ -> new MapReads(trace.maps().get(map.map()), presence, values.indexes, formulas));
+            _ -> new MapReads(values.finderOf(trace.maps().get(map.map())), presence, formulas));
     Supplier<BoundState> state = resolve(map.state());
     Supplier<Term> value = translator.term(key);
     boolean text = translator.isText(key);
@@ -132,12 +136,28 @@ final class ReadTranslator {
         return reads.at(read, wanted, text);
       };
     }
-    if (key instanceof Expr.KeyName name
-        && map.map().equals(RunSchema.mapOf(scope.find(name.name()).domain))) {
-      BindingScope.Slot own = scope.find(name.name());
-      return () -> reads.atKey(state.get(), own.value());
+    if (key instanceof Expr.KeyName) {
+      IntSupplier number = keyNumber(trace.maps().get(map.map()), key);
+      return () -> reads.atKey(state.get(), number.getAsInt());
     }
     return () -> reads.at(state.get(), value.get(), text);
+  }
+
+  /** The key's number in the map, which may be negative; or else {@link #VARYING_KEY}. */
+  IntSupplier keyNumber(MapVariable map, Expr key) {
+    if (key instanceof Expr.KeyName name) {
+      BindingScope.Slot slot = scope.read(name.name());
+      int[] numbers =
+          values.indexes.keyNumbers(trace.maps().get(RunSchema.mapOf(slot.domain)), map);
+      slot.mapsRead.put(values.finderOf(map), numbers);
+      return () -> numbers[slot.value()];
+    }
+    Supplier<Term> value = translator.term(key);
+    boolean text = translator.isText(key);
+    return () ->
+        value.get() instanceof Term.Constant(long fixed)
+            ? text ? map.keyOfCode(fixed) : map.keyOfInteger(fixed)
+            : VARYING_KEY;
   }
 
   /** One state is before another if its number is at most the last that the other has heard of. */

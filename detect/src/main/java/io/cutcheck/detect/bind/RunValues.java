@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.query.Expr;
+import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
@@ -19,6 +20,7 @@ final class RunValues {
   private final FormulaFactory formulas;
   private final Map<Object, StateColumn> columns = new HashMap<>();
   private final Map<Object, MessageAttribute> attributes = new HashMap<>();
+  private final Map<MapVariable, EntryFinder> finders = new HashMap<>();
   private final Map<String, Long> otherStrings = new HashMap<>();
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
@@ -63,6 +65,10 @@ final class RunValues {
   Term attribute(MessageAttribute attribute, int message) {
     long value = attribute.of(message);
     return attribute.namesProcess() ? names[(int) value] : new Term.Constant(value);
+  }
+
+  EntryFinder finderOf(MapVariable map) {
+    return finders.computeIfAbsent(map, _ -> new EntryFinder(map, indexes));
   }
 
   StateColumn variable(Variable variable) {

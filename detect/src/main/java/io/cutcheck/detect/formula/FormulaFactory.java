@@ -114,11 +114,17 @@ public final class FormulaFactory {
     if (right instanceof Truth(boolean holds)) {
       return holds ? left : right;
     }
-    return left instanceof Local one
-            && right instanceof Local other
-            && one.holds().process() == other.holds().process()
-        ? merged(true, one, other)
-        : join(true, List.of(left, right));
+    if (left instanceof Local one
+        && right instanceof Local other
+        && one.holds().process() == other.holds().process()) {
+      return merged(true, one, other);
+    }
+    if (left == right || left instanceof All || right instanceof All) {
+      return join(true, List.of(left, right));
+    }
+    meter.charge(2);
+    memory.keep(8);
+    return new All(List.of(left, right));
   }
 
   public Formula or(Formula left, Formula right) {

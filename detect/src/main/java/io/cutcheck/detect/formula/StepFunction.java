@@ -181,8 +181,19 @@ public final class StepFunction implements Term {
     }
 
     public StepFunction build() {
-      return new StepFunction(
-          process, Arrays.copyOf(starts, last + 1), Arrays.copyOf(values, last + 1));
+      // Most of a map's entries have one or two changes, for which a call to copy is dear.
+      return switch (last) {
+        case 1 ->
+            new StepFunction(process, new int[] {0, starts[1]}, new long[] {values[0], values[1]});
+        case 2 ->
+            new StepFunction(
+                process,
+                new int[] {0, starts[1], starts[2]},
+                new long[] {values[0], values[1], values[2]});
+        default ->
+            new StepFunction(
+                process, Arrays.copyOf(starts, last + 1), Arrays.copyOf(values, last + 1));
+      };
     }
   }
 }

@@ -86,4 +86,25 @@ public final class EntryIndex {
   public int slotAt(int position, int fromSlot, int endSlot, int guess) {
     return Galloping.firstAbove(positions, position, fromSlot, endSlot, guess) - 1;
   }
+
+  /**
+   * Moves each slot past those of the next so many that start at or before its position. The
+   * searches go in step, so that their misses of the cache overlap. No length may be 0.
+   */
+  public void passPositions(int[] slots, int[] lengths, int[] wanted, int count) {
+    int longest = 0;
+    for (int i = 0; i < count; i++) {
+      longest = Math.max(longest, lengths[i]);
+    }
+    for (; longest > 1; longest -= longest >> 1) {
+      for (int i = 0; i < count; i++) {
+        int half = lengths[i] >> 1;
+        slots[i] += half & ~(wanted[i] - positions[slots[i] + half] >> 31);
+        lengths[i] -= half;
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      slots[i] += ~(wanted[i] - positions[slots[i]]) >>> 31;
+    }
+  }
 }
