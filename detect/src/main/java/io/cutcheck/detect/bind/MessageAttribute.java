@@ -12,9 +12,15 @@ import java.util.function.IntToLongFunction;
  * Something that a query can read of a message.
  *
  * @param values by message; a sender or receiver is given as its index
+ * @param blocks gives the same with no call for each message; null if that is seldom needed
  * @param field null unless it is a field that the run has
  */
-record MessageAttribute(IntToLongFunction values, Field field, Range range, boolean namesProcess) {
+record MessageAttribute(
+    IntToLongFunction values, BlockReader blocks, Field field, Range range, boolean namesProcess) {
+  interface BlockReader {
+    void read(int[] messages, int count, long[] found);
+  }
+
   /** Tells any two messages apart. */
   static final MessageAttribute IDENTITY = upTo(Integer.MAX_VALUE, message -> message, false);
 
@@ -23,6 +29,7 @@ record MessageAttribute(IntToLongFunction values, Field field, Range range, bool
         ? upTo(0, _ -> 0, false)
         : new MessageAttribute(
             field::valueOf,
+            field::valuesOf,
             field,
             new Range(Math.min(0, field.least()), Math.max(0, field.greatest())),
             false);
@@ -33,14 +40,32 @@ record MessageAttribute(IntToLongFunction values, Field field, Range range, bool
     Events events = trace.events();
     return switch (part) {
       case SRC -> upTo(events.processCount(), it -> events.processOf(all.sendEvent(it)), true);
-      case DST -> upTo(events.processCount(), all::destination, true);
-      case LOST -> upTo(1, it -> all.receiveEvent(it) == Messages.LOST ? 1 : 0, false);
+      case DST ->
+          upTo(events.processCount(), all::destination, true)
+              .with(
+                  (messages, count, found) -> {
+                    for (int at = 0; at < count; at++) {
+                      found[at] = all.destination(messages[at]);
+                    }
+                  });
+      case LOST ->
+          upTo(1, it -> all.receiveEvent(it) == Messages.LOST ? 1 : 0, false)
+              .with(
+                  (messages, count, found) -> {
+                    for (int at = 0; at < count; at++) {
+                      found[at] = all.receiveEvent(messages[at]) == Messages.LOST ? 1 : 0;
+                    }
+                  });
       case DELIVERIES -> upTo(all.duplicateCount() + 1, all::deliveries, false);
     };
   }
 
   private static MessageAttribute upTo(int most, IntToLongFunction values, boolean namesProcess) {
-    return new MessageAttribute(values, null, new Range(0, most), namesProcess);
+    return new MessageAttribute(values, null, null, new Range(0, most), namesProcess);
+  }
+
+  private MessageAttribute with(BlockReader reader) {
+    return new MessageAttribute(values, reader, field, range, namesProcess);
   }
 
   long of(int message) {
@@ -54,12 +79,13 @@ record MessageAttribute(IntToLongFunction values, Field field, Range range, bool
 
   /** Gives each message's key one more digit, in the base of its {@link #width}. */
   void appendTo(long[] keys, int[] messages, int count, long[] scratch) {
-    if (field != null) {
-      field.valuesOf(messages, count, scratch);
+    if (blocks != null) {
+      blocks.read(messages, count, scratch);
     }
     long base = range.greatest() - range.least() + 1;
     for (int at = 0; at < count; at++) {
-      keys[at] = keys[at] * base + (field != null ? scratch[at] : of(messages[at])) - range.least();
+      keys[at] =
+          keys[at] * base + (blocks != null ? scratch[at] : of(messages[at])) - range.least();
     }
   }
 }

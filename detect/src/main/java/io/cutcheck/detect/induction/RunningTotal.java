@@ -27,6 +27,9 @@ public final class RunningTotal implements AddendSink {
   private static final int MOST_BOXES = 64;
   private static final int STEPS_PER_TERM = 12;
 
+  /** After so many pairs with no message between them, only one in so many is looked at. */
+  private static final int PATIENCE = 61;
+
   private final Events events;
   private final Edges needs;
   private final FormulaFactory formulas;
@@ -35,6 +38,7 @@ public final class RunningTotal implements AddendSink {
   private final Polynomial total;
   private long constant;
   private boolean mayHaveWrapped;
+  private long askedInVain;
 
   // The present addend, and its present box.
   private final StepFunction[] factors = new StepFunction[MOST_FACTORS];
@@ -236,8 +240,12 @@ public final class RunningTotal implements AddendSink {
     if (later >= events.first(process) && later < end) {
       return event < later;
     }
+    if (!exactly && ++askedInVain > PATIENCE && askedInVain % PATIENCE != 0) {
+      return false;
+    }
     for (int edge = needs.first(later); edge < needs.first(later + 1); edge++) {
       if (needs.target(edge) >= event && needs.target(edge) < end) {
+        askedInVain = 0;
         return true;
       }
     }

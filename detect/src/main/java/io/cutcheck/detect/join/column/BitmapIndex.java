@@ -20,6 +20,7 @@ public final class BitmapIndex {
 
   private BitmapIndex(int limit) {
     this.limit = limit;
+    recentValues[0] = 1; // as in all other places, a value that belongs elsewhere
   }
 
   /** Of messages. Nothing if the field has too many values. */
@@ -59,14 +60,14 @@ public final class BitmapIndex {
   /** False if that is one value too many. */
   private boolean add(long value, int carrier) {
     int place = (int) value & RECENT - 1;
-    if (recentValues[place] != value || recentSets[place] == null) {
-      recentValues[place] = value;
-      recentSets[place] = byValue.computeIfAbsent(value, _ -> new RankedBitSet(limit));
-      if (byValue.size() > MOST_VALUES) {
-        return false;
-      }
-    }
+    boolean fits = recentValues[place] == value || meet(value, place);
     recentSets[place].add(carrier);
-    return true;
+    return fits;
+  }
+
+  private boolean meet(long value, int place) {
+    recentValues[place] = value;
+    recentSets[place] = byValue.computeIfAbsent(value, _ -> new RankedBitSet(limit));
+    return byValue.size() <= MOST_VALUES;
   }
 }

@@ -70,11 +70,15 @@ public final class ColumnStore {
     return readsMore || states.isEmpty() ? Optional.empty() : Optional.of(states.getFirst());
   }
 
+  /** Whether it reads something that may change at every event. */
+  public static boolean isDense(Scalar scalar) {
+    return Scalars.contains(
+        scalar, it -> it instanceof Scalar.OfState read && DENSE.contains(read.attribute()));
+  }
+
   /** The column of a literal, or of a scalar that has an {@link #onlyState}. */
   public StepColumn columnOf(Scalar scalar) {
-    boolean isDense =
-        Scalars.contains(
-            scalar, it -> it instanceof Scalar.OfState read && DENSE.contains(read.attribute()));
+    boolean isDense = isDense(scalar);
     Object shape = Shapes.of(scalar, name -> isDense ? IntArrayList.wrap(name.processes()) : 0);
     StepColumn column = columns.get(shape);
     if (column == null) {

@@ -79,11 +79,10 @@ public final class EntryNode extends Node {
   private void findFirstSlots(int[] process, int[] from, int size) {
     for (int row = 0, next = 0; row < size; next = firstSlots[row++] + 1) {
       int position = origins[process[row]] + from[row];
-      if (keyEnds[row] - keyStarts[row] < BUSY_SLOTS) {
-        // A table of holders has its rows in the order of their slots.
-        boolean isNext =
-            next >= keyStarts[row] && next < keyEnds[row] && steps.start(next) == position;
-        firstSlots[row] = isNext ? next : index.slotAt(position, keyStarts[row], keyEnds[row], -1);
+      if (next >= keyStarts[row] && next < keyEnds[row] && steps.start(next) == position) {
+        firstSlots[row] = next; // a table of holders has its rows in the order of their slots
+      } else if (keyEnds[row] - keyStarts[row] < BUSY_SLOTS) {
+        firstSlots[row] = index.slotAt(position, keyStarts[row], keyEnds[row], -1);
       } else {
         lastRead = lastRead == null ? new int[REMEMBERED] : lastRead;
         int hash = HashCommon.mix(keyStarts[row]) + process[row] & REMEMBERED - 1;

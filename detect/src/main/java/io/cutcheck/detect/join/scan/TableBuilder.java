@@ -4,9 +4,11 @@ import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.OneOf;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalars;
+import io.cutcheck.detect.join.algebra.StateTerm;
 import io.cutcheck.detect.join.column.BitmapIndex;
 import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.join.column.MessagesAtStates;
 import io.cutcheck.detect.join.column.StepColumn;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
@@ -135,8 +137,24 @@ final class TableBuilder {
   private void fillMessages() {
     OneOf wanted = takeOneOf(test -> !test.admits(0) && indexOf(test.read()).isPresent());
     RankedBitSet carriers =
-        wanted == null ? null : indexOf(wanted.read()).orElseThrow().carriersOf(wanted.values());
+        wanted == null
+            ? messagesByTheirEnds()
+            : indexOf(wanted.read()).orElseThrow().carriersOf(wanted.values());
     fill(() -> addMessages(carriers));
+  }
+
+  /** Those that a condition on the variables of their sender or receiver allows, or else null. */
+  private RankedBitSet messagesByTheirEnds() {
+    for (Scalar condition : conditions) {
+      if (ColumnStore.onlyState(condition).orElse(null) instanceof StateTerm end
+          && (end.anchor() == StateTerm.Anchor.SENDER
+              || name.sort() == BoundName.Sort.RECEIVED_MESSAGE)
+          && !ColumnStore.isDense(condition)) {
+        return MessagesAtStates.where(
+            context.columns.columnOf(condition), end.anchor(), context.trace);
+      }
+    }
+    return null;
   }
 
   private Optional<BitmapIndex> indexOf(Scalar read) {

@@ -37,7 +37,7 @@ public final class MoveEffects {
   }
 
   /** The moves that have any. */
-  BitSet moves() {
+  public BitSet moves() {
     long[] words = new long[first.length / Long.SIZE + 1];
     for (int word = 0; word < words.length; word++) {
       int start = Math.min(first.length - 1, Long.SIZE * word);

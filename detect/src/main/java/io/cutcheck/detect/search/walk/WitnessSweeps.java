@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 
 /** Looks for a true cut along a few ways through an order. The program must not be projected. */
 public final class WitnessSweeps {
@@ -20,7 +19,7 @@ public final class WitnessSweeps {
   /** The first true cut of the order's own sweep. */
   public static Optional<int[]> plain(Program program, Meter meter) {
     CutWalker walker = new CutWalker(program);
-    Optional<int[]> cut = sweep(program, walker, true, program.effects()::any, meter.remaining());
+    Optional<int[]> cut = ownSweep(program, walker, program.effects().moves(), meter.remaining());
     meter.charge(walker.work() + 1);
     return cut;
   }
@@ -32,11 +31,9 @@ public final class WitnessSweeps {
   public static Optional<int[]> several(Program program) {
     long limit = LEAST_WORK + WORK_PER_EVENT * program.space().moves();
     Monotonicity monotonicity = new Monotonicity(program);
-    return sweep(program, new CutWalker(program), true, program.effects()::any, limit)
-        .or(() -> sweep(program, new CutWalker(program), true, monotonicity.risky()::get, limit))
-        .or(
-            () ->
-                sweep(program, new CutWalker(program), false, monotonicity.helpful()::get, limit));
+    return ownSweep(program, new CutWalker(program), monotonicity.effective(), limit)
+        .or(() -> sweep(program, new CutWalker(program), true, monotonicity.risky(), limit))
+        .or(() -> sweep(program, new CutWalker(program), false, monotonicity.helpful(), limit));
   }
 
   /** The risky events after which the order's own sweep is true; none if too many are risky. */
@@ -57,8 +54,27 @@ public final class WitnessSweeps {
     return turns;
   }
 
+  /** What an event needs has a lower rank, so unless there are groups no edge need be followed. */
+  private static Optional<int[]> ownSweep(
+      Program program, CutWalker walker, BitSet effective, long limit) {
+    EventOrder order = program.space().order();
+    if (order.hasGroups()) {
+      return sweep(program, walker, true, effective, limit);
+    }
+    boolean found = walker.isTrue();
+    for (int rank = 0; rank < order.openCount() && !found; rank++) {
+      int event = order.eventAt(rank);
+      if (effective.get(event) && walker.work() < limit) {
+        walker.place(order.events().processOf(event), event + 1);
+        walker.forget();
+        found = walker.isTrue();
+      }
+    }
+    return found ? Optional.of(program.space().cutAt(walker.positions())) : Optional.empty();
+  }
+
   private static Optional<int[]> sweep(
-      Program program, CutWalker walker, boolean forwards, IntPredicate chosen, long limit) {
+      Program program, CutWalker walker, boolean forwards, BitSet chosen, long limit) {
     EventOrder order = program.space().order();
     if (!forwards) {
       int[] greatest = program.space().greatest();
@@ -70,7 +86,7 @@ public final class WitnessSweeps {
     boolean found = walker.isTrue();
     for (int index = 0; index < count && !found && walker.work() < limit; index++) {
       int event = order.eventAt(forwards ? index : count - 1 - index);
-      if (chosen.test(event) && walker.has(event) != forwards) {
+      if (chosen.get(event) && walker.has(event) != forwards) {
         walker.reach(event, forwards);
         walker.forget();
         found = walker.isTrue();
