@@ -1,6 +1,5 @@
 package io.cutcheck.detect.closure;
 
-import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Galloping;
 import io.cutcheck.detect.order.Timeline;
@@ -42,6 +41,12 @@ public final class MaximumClosure {
   /** A cut that weighs most, and the evidence that none weighs more. */
   public record Maximum(int[] cut, long weight, NotReached beyond) {}
 
+  /** What the sums of one question on one order pass on to each other. It changes no result. */
+  public static final class Carried {
+    private final PartTotals gains = new PartTotals();
+    private final PartTotals heights = new PartTotals();
+  }
+
   private record Window(int firstTick, int lastTick) {}
 
   private static final int SIZE_TO_OVERLAP = 6;
@@ -56,6 +61,7 @@ public final class MaximumClosure {
   private final ClosureTuning tuning;
   private final Meter meter;
   private final MixMaximiser maximiser;
+  private Carried carried = new Carried();
   private TickCeiling ceiling;
 
   public MaximumClosure(EventOrder order, WeightedSum sum, Meter meter) {
@@ -68,6 +74,11 @@ public final class MaximumClosure {
     this.tuning = tuning;
     this.meter = meter;
     this.maximiser = new MixMaximiser(order, List.of(sum), tuning, meter);
+  }
+
+  public MaximumClosure carrying(Carried fromOthers) {
+    carried = fromOthers;
+    return this;
   }
 
   public Result reach(long bound) {
@@ -109,16 +120,20 @@ public final class MaximumClosure {
     int[] cut = order.least();
     int[] greatest = order.greatest();
     int shift = Integer.SIZE - Integer.numberOfLeadingZeros(ranks.length / tuning.sweepSamples());
-    long[] gains = new long[(order.openCount() >> shift) + 1];
-    meter.charge(sum.changes() + gains.length / 2L);
-    for (int process = 0; process < cut.length; process++) {
-      StepFunction part = sum.part(process);
-      int beforeFirst = events.first(process) - 1;
-      for (int step = part.stepAt(cut[process]); part.end(step) <= greatest[process]; step++) {
-        gains[ranks[beforeFirst + part.start(step + 1)] >> shift] +=
-            part.value(step + 1) - part.value(step);
-      }
-    }
+    int samples = (order.openCount() >> shift) + 1;
+    meter.charge(sum.changes() + samples / 2L);
+    long[] gains =
+        carried.gains.of(
+            sum,
+            samples,
+            (part, process, sign, totals) -> {
+              int beforeFirst = events.first(process) - 1;
+              int last = part.stepAt(greatest[process]);
+              for (int step = part.stepAt(cut[process]) + 1; step <= last; step++) {
+                totals[ranks[beforeFirst + part.start(step)] >> shift] +=
+                    sign * (part.value(step) - part.value(step - 1));
+              }
+            });
     int taken = 0;
     for (long weight = sum.weightAt(cut); weight < bound; weight += gains[taken++]) {
       if (taken == gains.length) {
@@ -217,7 +232,7 @@ public final class MaximumClosure {
   private TickCeiling ceiling() {
     if (ceiling == null) {
       meter.charge(order.openCount() + 2L * sum.changes());
-      ceiling = new TickCeiling(order, sum);
+      ceiling = new TickCeiling(order, sum, carried.heights);
     }
     return ceiling;
   }

@@ -21,8 +21,11 @@ final class TickCeiling {
 
   private final Timeline timeline;
 
-  /** While it is being built: the change from the tick before. */
   private final long[] heights;
+
+  // While a part is added, or taken away: each tick's change from the one before.
+  private long[] changes;
+  private int sign;
 
   // The states of one process that may yet be its heaviest: weights fall as their last ticks rise.
   private long[] weights = new long[16];
@@ -31,22 +34,31 @@ final class TickCeiling {
   private int back;
   private long current;
 
-  TickCeiling(EventOrder order, WeightedSum sum) {
+  TickCeiling(EventOrder order, WeightedSum sum, PartTotals earlier) {
     timeline = order.timeline();
     heights = new long[timeline.lastTick() + 2];
     int[] least = order.least();
     int[] greatest = order.greatest();
-    for (int process = 0; process < least.length; process++) {
-      int beforeFirst = order.events().first(process) - 1;
-      StepFunction part = sum.part(process);
-      if (order.forbiddenAfter().isEmpty() && (part.neverFalls() || part.neverRises())) {
-        addCounter(part, beforeFirst, part.stepAt(least[process]), part.stepAt(greatest[process]));
-      } else {
-        addProcess(order.forbiddenAfter(), part, beforeFirst, least[process], greatest[process]);
-      }
-    }
-    for (int tick = 0; tick < timeline.lastTick(); tick++) {
-      heights[tick + 1] += heights[tick];
+    long[] all =
+        earlier.of(
+            sum,
+            heights.length,
+            (part, process, itsSign, totals) -> {
+              changes = totals;
+              sign = itsSign;
+              int beforeFirst = order.events().first(process) - 1;
+              if (order.forbiddenAfter().isEmpty() && (part.neverFalls() || part.neverRises())) {
+                addCounter(
+                    part, beforeFirst, part.stepAt(least[process]), part.stepAt(greatest[process]));
+              } else {
+                addProcess(
+                    order.forbiddenAfter(), part, beforeFirst, least[process], greatest[process]);
+              }
+            });
+    long height = 0;
+    for (int tick = 0; tick < heights.length; tick++) {
+      height += all[tick];
+      heights[tick] = height;
     }
   }
 
@@ -80,11 +92,11 @@ final class TickCeiling {
 
   /** A part that only rises takes each step as soon as it can, and one that falls when it must. */
   private void addCounter(StepFunction part, int beforeFirst, int firstStep, int lastStep) {
-    heights[0] += part.value(firstStep) - part.value(0);
+    changes[0] += sign * (part.value(firstStep) - part.value(0));
     for (int step = firstStep + 1; step <= lastStep; step++) {
       int event = beforeFirst + part.start(step);
-      heights[part.neverFalls() ? timeline.since(event) : timeline.until(event) + 1] +=
-          part.value(step) - part.value(step - 1);
+      changes[part.neverFalls() ? timeline.since(event) : timeline.until(event) + 1] +=
+          sign * (part.value(step) - part.value(step - 1));
     }
   }
 
@@ -145,7 +157,7 @@ final class TickCeiling {
   }
 
   private void change(int tick, long weight) {
-    heights[tick] += weight - current;
+    changes[tick] += sign * (weight - current);
     current = weight;
   }
 }

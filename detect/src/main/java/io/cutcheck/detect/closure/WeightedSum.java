@@ -172,4 +172,8 @@ public final class WeightedSum {
   private static long gcd(long a, long b) {
     return b == 0 ? a : gcd(b, a % b);
   }
+
+  int processes() {
+    return parts.length;
+  }
 }

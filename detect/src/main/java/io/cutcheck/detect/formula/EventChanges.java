@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class EventChanges {
   private static final int FIRST_ROOM = 16;
-  private static final int BLOCK_BITS = 4;
+  private static final int WORD_BITS = 6;
 
   private final Events events;
 
@@ -23,9 +23,9 @@ public final class EventChanges {
   private final int[][] states;
   private final long[][] amounts;
 
-  // For one process: each state's amount, and which blocks of states have any. Otherwise all 0.
+  // For one process: each state's amount, and a bit for each that has one. Otherwise all 0.
   private long[] amountAt = {};
-  private boolean[] changed = {};
+  private long[] changed = {};
 
   private final StepFunction.Builder builder = new StepFunction.Builder();
 
@@ -97,27 +97,27 @@ public final class EventChanges {
   }
 
   private StepFunction takeTotal(int process) {
-    int blocks = (events.countOf(process) >> BLOCK_BITS) + 1;
-    if (changed.length < blocks) {
-      changed = new boolean[2 * blocks];
-      amountAt = new long[changed.length << BLOCK_BITS];
+    int words = (events.countOf(process) >> WORD_BITS) + 1;
+    if (changed.length < words) {
+      changed = new long[2 * words];
+      amountAt = new long[changed.length << WORD_BITS];
     }
     int[] its = states[process];
     long[] itsAmounts = amounts[process];
     for (int at = counts[process] - 1; at >= 0; at--) {
       amountAt[its[at]] += itsAmounts[at];
-      changed[its[at] >> BLOCK_BITS] = true;
+      changed[its[at] >> WORD_BITS] |= 1L << its[at];
     }
     builder.start(process, counts[process] + 1);
     long total = 0;
-    for (int block = 0; block < blocks; block++) {
-      int end = changed[block] ? block + 1 << BLOCK_BITS : 0;
-      for (int state = block << BLOCK_BITS; state < end; state++) {
+    for (int word = 0; word < words; word++) {
+      for (long left = changed[word]; left != 0; left &= left - 1) {
+        int state = word << WORD_BITS | Long.numberOfTrailingZeros(left);
         total += amountAt[state];
         amountAt[state] = 0;
         builder.set(state, total);
       }
-      changed[block] = false;
+      changed[word] = 0;
     }
     counts[process] = 0;
     return builder.build();

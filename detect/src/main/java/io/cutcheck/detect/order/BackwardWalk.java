@@ -47,6 +47,9 @@ public final class BackwardWalk {
 
   /** Quick, and true only if {@link #needs} is. */
   boolean surelyNeeds(int start, int goal) {
+    if (order.isTotal()) {
+      return ranks[goal] < ranks[start];
+    }
     if (timeline != null) {
       return timeline.until(goal) < timeline.since(start);
     }

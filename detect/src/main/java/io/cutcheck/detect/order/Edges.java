@@ -103,11 +103,12 @@ public final class Edges {
   public Edges reversed() {
     int events = first.length - 1;
     int[] ends = runningTotals(tally(targets, count(), events + 1));
+    // A loop over each event's own edges would end at a place that is hard to guess.
+    int[] startingHere = tally(first, events, count() + 1);
     int[] sources = new int[count()];
-    for (int event = events - 1; event >= 0; event--) {
-      for (int edge = first[event + 1] - 1; edge >= first[event]; edge--) {
-        sources[--ends[targets[edge]]] = event;
-      }
+    for (int edge = count() - 1, event = events - 1; edge >= 0; edge--) {
+      event -= startingHere[edge + 1];
+      sources[--ends[targets[edge]]] = event;
     }
     return new Edges(ends, sources);
   }

@@ -307,6 +307,9 @@ public final class EventOrder {
 
   /** For an order without groups: the cut that has the open events of all lower ranks. */
   public int[] cutAt(int rank) {
+    if (rank <= 0 || rank >= sweep.length) {
+      return rank <= 0 ? least() : greatest();
+    }
     int[] cut = least();
     int[] ofEvent = ranks();
     for (int process = 0; process < cut.length; process++) {

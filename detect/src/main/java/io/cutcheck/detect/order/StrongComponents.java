@@ -38,9 +38,10 @@ final class StrongComponents {
       open += greatest[process] - least[process];
     }
     this.sweep = new int[open];
+    boolean keepsOrder = needs == parent.needs() && !parent.hasGroups();
     for (int rank = 0; rank < parent.openCount(); rank++) {
       int event = parent.eventAt(rank);
-      if (marks[event] == UNSEEN && needsOnlyPlaced(event)) {
+      if (marks[event] == UNSEEN && (keepsOrder || needsOnlyPlaced(event))) {
         sweep[placed++] = event;
         marks[event] = PLACED;
       }

@@ -123,7 +123,7 @@ record WeightedOrder(EventOrder order, long[] weights, ClosureTuning tuning) {
       return boundIn(order.least(), order.greatest(), windows.getFirst().flow());
     }
     Timeline timeline = order.timeline();
-    TickCeiling ceiling = new TickCeiling(order, sum());
+    TickCeiling ceiling = new TickCeiling(order, sum(), new PartTotals());
     BitSet inWindow = new BitSet();
     long bound = Long.MIN_VALUE;
     for (SumBound.Window window : windows) {

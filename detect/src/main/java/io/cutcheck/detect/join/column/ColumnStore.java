@@ -10,7 +10,6 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.RankedBitSet;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.Variable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -147,8 +146,8 @@ public final class ColumnStore {
 
   private StepColumn attribute(Scalar.OfState read) {
     return switch (read.attribute()) {
-      case VARIABLE -> assignments(trace.variables().get(read.variable()));
-      case MAP_SIZE -> assignments(trace.maps().get(read.variable()).sizes());
+      case VARIABLE -> indexes.columnOf(trace.variables().get(read.variable()));
+      case MAP_SIZE -> indexes.columnOf(trace.maps().get(read.variable()).sizes());
       case NAME -> perProcess(codes::nameOf);
       case LAST_SEQ -> perProcess(trace.events()::countOf);
       case SEQ -> everyState(read, (_, state) -> state);
@@ -162,21 +161,6 @@ public final class ColumnStore {
     StepColumn.Builder builder = new StepColumn.Builder(origins, 0);
     for (int process = 0; process < processes; process++) {
       builder.set(origins[process], value.applyAsLong(process));
-    }
-    return builder.build();
-  }
-
-  private StepColumn assignments(Variable variable) {
-    StepColumn.Builder builder = new StepColumn.Builder(origins, variable.first(processes));
-    for (int process = 0; process < processes; process++) {
-      int first = variable.first(process);
-      int end = variable.first(process + 1);
-      if (first == end || variable.state(first) > 0) {
-        builder.set(origins[process], 0);
-      }
-      for (int assignment = first; assignment < end; assignment++) {
-        builder.set(origins[process] + variable.state(assignment), variable.value(assignment));
-      }
     }
     return builder.build();
   }

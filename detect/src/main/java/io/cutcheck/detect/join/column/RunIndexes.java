@@ -5,6 +5,7 @@ import io.cutcheck.detect.order.Recomputable;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Variable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * question, so no verdict depends on which came first. Safe to share between threads.
  */
 public final class RunIndexes {
+  /** Longer columns would take too much memory for the little that sharing them saves. */
+  private static final int MOST_SHARED_STEPS = 1 << 14;
+
   /** Of all variables together. */
   final long assignments;
 
@@ -25,6 +29,7 @@ public final class RunIndexes {
   private final Map<MapVariable, Recomputable<EntryIndex>> entries = new ConcurrentHashMap<>();
   private final Map<List<MapVariable>, int[]> keyNumbers = new ConcurrentHashMap<>();
   private final Map<Field, Recomputable<Optional<BitmapIndex>>> fields = new ConcurrentHashMap<>();
+  private final Map<Variable, Recomputable<StepColumn>> columns = new ConcurrentHashMap<>();
   private volatile Boolean timestampsNeverFall;
   private final Recomputable<ClusterClocks> clusters;
   private final Recomputable<ReceiptSenders> senders;
@@ -69,6 +74,15 @@ public final class RunIndexes {
         .computeIfAbsent(
             field, _ -> new Recomputable<>(() -> BitmapIndex.of(field, trace.messages().count())))
         .get();
+  }
+
+  StepColumn columnOf(Variable variable) {
+    return variable.first(origins.length - 1) > MOST_SHARED_STEPS
+        ? StepColumn.of(variable, origins)
+        : columns
+            .computeIfAbsent(
+                variable, _ -> new Recomputable<>(() -> StepColumn.of(variable, origins)))
+            .get();
   }
 
   Optional<BitmapIndex> labels() {

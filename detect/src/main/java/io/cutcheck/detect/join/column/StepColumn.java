@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join.column;
 
 import io.cutcheck.detect.order.RankedBitSet;
+import io.cutcheck.trace.Variable;
 import java.util.Arrays;
 
 /**
@@ -20,6 +21,22 @@ public final class StepColumn {
     this.origins = origins;
     this.steps = steps;
     this.changes = changes;
+  }
+
+  static StepColumn of(Variable variable, int[] origins) {
+    int processes = origins.length - 1;
+    Builder builder = new Builder(origins, variable.first(processes));
+    for (int process = 0; process < processes; process++) {
+      int first = variable.first(process);
+      int end = variable.first(process + 1);
+      if (first == end || variable.state(first) > 0) {
+        builder.set(origins[process], 0);
+      }
+      for (int assignment = first; assignment < end; assignment++) {
+        builder.set(origins[process] + variable.state(assignment), variable.value(assignment));
+      }
+    }
+    return builder.build();
   }
 
   public Steps steps() {

@@ -272,6 +272,9 @@ final class TableBuilder {
   }
 
   private void addEntries(MapVariable map, int stepsBack, OneOf wanted) {
+    if (Arrays.stream(name.processes()).noneMatch(process -> mayHaveEntries(map, process))) {
+      return;
+    }
     EntryIndex index = context.indexes.entriesOf(map);
     int[] origins = context.indexes.origins();
     int[] ownKeys = context.indexes.keyNumbers(map, table.key().map());
@@ -295,6 +298,11 @@ final class TableBuilder {
       }
     }
     context.meter.charge(map.changeCount());
+  }
+
+  private boolean mayHaveEntries(MapVariable map, int process) {
+    return map.first(process) < map.first(process + 1)
+        && map.state(map.first(process)) <= bounds.greatest(process);
   }
 
   private void addRange(int process, int from, int to) {

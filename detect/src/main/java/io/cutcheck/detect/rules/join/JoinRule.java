@@ -20,7 +20,7 @@ public final class JoinRule implements Rule<JoinGoal> {
   public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
     JoinSolver solver =
-        goal.anyMatchDoes() ? context.joins().stoppingAtFirstMatch() : context.joins();
+        goal.anyMatchDoes() || !possibly ? context.joins().stoppingAtFirstMatch() : context.joins();
     return switch (solver.solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
           Optional.<Conclusion>of(new Conclusion.Witness(match.cut(), match.tuple()))

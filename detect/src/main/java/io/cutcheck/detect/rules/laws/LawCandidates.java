@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Picks the sums of a formula on which induction is worth trying: the difference of a comparison's
@@ -43,7 +42,7 @@ final class LawCandidates {
 
   private final PlanningContext context;
   private final FormulaEvaluator atStart;
-  private final List<FormulaEvaluator> later;
+  private final List<FormulaEvaluator> later = new ArrayList<>(2);
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final List<Candidate> found = new ArrayList<>();
   private long charged;
@@ -52,10 +51,16 @@ final class LawCandidates {
     EventOrder order = context.wholeRun();
     this.context = context;
     this.atStart = new FormulaEvaluator(context.trace(), order.least());
-    this.later =
-        Stream.of(order.cutAt(order.openCount() / 2), order.greatest())
-            .map(cut -> new FormulaEvaluator(context.trace(), cut))
-            .toList();
+  }
+
+  /** Finding the middle of the run takes a search in each process, which most formulas spare. */
+  private List<FormulaEvaluator> later() {
+    if (later.isEmpty()) {
+      EventOrder order = context.wholeRun();
+      later.add(new FormulaEvaluator(context.trace(), order.cutAt(order.openCount() / 2)));
+      later.add(new FormulaEvaluator(context.trace(), order.greatest()));
+    }
+    return later;
   }
 
   /** None if an end of the run settles the question. */
@@ -65,7 +70,7 @@ final class LawCandidates {
     boolean settled =
         candidates.found.isEmpty()
             || candidates.atStart.isTrue(formula)
-            || modality == Modality.DEFINITELY && candidates.later.getLast().isTrue(formula);
+            || modality == Modality.DEFINITELY && candidates.later().getLast().isTrue(formula);
     candidates.chargeEvaluations();
     return settled ? List.of() : candidates.found;
   }
@@ -113,7 +118,7 @@ final class LawCandidates {
     boolean onEdge =
         gap == 0 && compare.relation() == Relation.NOT_EQUAL
             || Math.abs(gap) <= 1
-                && Lists.any(later, cut -> cut.isTrue(compare) != atStart.isTrue(compare));
+                && Lists.any(later(), cut -> cut.isTrue(compare) != atStart.isTrue(compare));
     chargeEvaluations();
     return onEdge;
   }
@@ -127,7 +132,9 @@ final class LawCandidates {
     long first = atStart.valueOf(left) - atStart.valueOf(right);
     boolean many = hasManyProducts(addends, place);
     boolean promising =
-        many || onEdge || Lists.all(later, cut -> cut.valueOf(left) - cut.valueOf(right) == first);
+        many
+            || onEdge
+            || Lists.all(later(), cut -> cut.valueOf(left) - cut.valueOf(right) == first);
     chargeEvaluations();
     if (promising) {
       Term sum = context.linearizer().withoutMessages(context.terms().minus(left, right));

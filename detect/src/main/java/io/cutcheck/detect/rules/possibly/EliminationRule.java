@@ -75,6 +75,7 @@ public final class EliminationRule implements Rule<PossiblyGoal> {
     WeightedSum sum = new WeightedSum(constraint, goal.order().events());
     return sum.changes() < goal.order().openCount() / EVENTS_PER_CHANGE
         && new MaximumClosure(goal.order(), sum, context.meter())
+            .carrying(goal.memo.sums)
             .plainlyStaysBelow(sum.weightFor(constraint.bound()));
   }
 }

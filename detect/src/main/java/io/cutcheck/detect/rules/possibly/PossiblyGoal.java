@@ -1,5 +1,6 @@
 package io.cutcheck.detect.rules.possibly;
 
+import io.cutcheck.detect.closure.MaximumClosure;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.LinearConstraint;
@@ -21,6 +22,7 @@ public final class PossiblyGoal implements Goal {
   /** Cases often have the same conjuncts. */
   static final class Memo {
     final Map<Formula, Conclusion> conjunctsAlone = new IdentityHashMap<>();
+    final MaximumClosure.Carried sums = new MaximumClosure.Carried();
   }
 
   /** True unless it is derived from another such goal. Some rules are worth trying only once. */

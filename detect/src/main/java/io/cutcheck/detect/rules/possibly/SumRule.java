@@ -21,12 +21,13 @@ public final class SumRule implements Rule<PossiblyGoal> {
   public Optional<Conclusion> apply(PossiblyGoal goal, PlanningContext context) {
     return goal.linear()
         .filter(constraint -> !constraint.exact())
-        .flatMap(constraint -> decide(goal.order(), constraint, context));
+        .flatMap(constraint -> decide(goal, constraint, context));
   }
 
   /** Empty if the sum's changes are too large for a flow. */
   private static Optional<Conclusion> decide(
-      EventOrder order, LinearConstraint constraint, PlanningContext context) {
+      PossiblyGoal goal, LinearConstraint constraint, PlanningContext context) {
+    EventOrder order = goal.order();
     WeightedSum sum = new WeightedSum(constraint, order.events());
     long bound = sum.weightFor(constraint.bound());
     MaximumClosure.Result result;
@@ -34,7 +35,8 @@ public final class SumRule implements Rule<PossiblyGoal> {
       // It falls short even if every process is free of the others, which takes no flow to show.
       result = new MaximumClosure.NotReached(new int[0], List.of());
     } else if (WeightedSum.fits(constraint)) {
-      result = new MaximumClosure(order, sum, context.meter()).reach(bound);
+      result =
+          new MaximumClosure(order, sum, context.meter()).carrying(goal.memo.sums).reach(bound);
     } else {
       return Optional.empty();
     }
