@@ -56,6 +56,11 @@ final class EdgeQueries {
       possibly sum(m.credits for m in inflight if dst(m) == "n0") - proc("n0").up + proc("n1").up >= 4
       possibly ended and count(before(a, b) for a in events("n0") for b in events("n1")) >= 3
       possibly ended and count(not before(sender(m), e) for m in sent for e in events("n1")) >= 3
+      possibly any(p.a and q.a and p.x == q.x and p.up != q.up and p.up + q.up >= 3 for p, q in pairs(procs))
+      possibly any(m.txn == n.txn and m.credits != n.credits and m.credits >= 4 for m in sent for n in sent)
+      possibly any(sum(q.up for q in procs if q.b == p.b) >= 4 for p in procs)
+      possibly any(not sender(m).b and ts(sender(m)) >= 3 for m in sent)
+      possibly any(receiver(m).a and ts(receiver(m)) - ts(sender(m)) >= 3 for m in received)
       definitely count(p.b for p in procs) >= 2
       definitely sum(m.credits for m in inflight) >= 5
       definitely any(p.b and q.b and p.up + q.up >= 3 for p, q in pairs(procs))

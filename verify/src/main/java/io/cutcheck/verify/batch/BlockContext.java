@@ -41,6 +41,9 @@ public final class BlockContext {
   /** The names of the outermost block. */
   public List<Name> outerNames = List.of();
 
+  /** For a name that only numbers some values, how many those are. */
+  public Map<Name, Integer> domainSizes = Map.of();
+
   /** Those of them that stand for their messages whether or not the cut has these. */
   public List<Name> fixedMessages = List.of();
 
@@ -87,6 +90,13 @@ public final class BlockContext {
     this.search = new BatchSearch(sizes.batch);
     this.meter = meter;
     this.first = IntStream.rangeClosed(0, run.processes()).map(run::first).toArray();
+  }
+
+  /** A context for another block in the same box, which may take only so many steps. */
+  public BlockContext within(long steps) {
+    var other = new BlockContext(columns, events, order, sizes, numbers, meter.share(steps));
+    other.box = box;
+    return other;
   }
 
   /** A slot, or the number of a name, that nothing else has. */

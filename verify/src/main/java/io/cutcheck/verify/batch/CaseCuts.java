@@ -26,8 +26,9 @@ public final class CaseCuts {
   private final BlockContext context;
   private final Precedence order;
   private final int[] kept;
+  private final int[] grouped;
 
-  /** By row that is being narrowed, whether the chains may add to what the clocks say. */
+  /** By place in {@link #kept}, whether the chains may add to what the clocks say. */
   private final boolean[] isLoose;
 
   private int[] lower;
@@ -43,6 +44,7 @@ public final class CaseCuts {
     this.context = context;
     this.order = context.order;
     this.kept = new int[context.sizes.batch()];
+    this.grouped = new int[kept.length];
     this.isLoose = new boolean[kept.length];
     this.floors = new int[kept.length];
     this.ceilings = new int[kept.length];
@@ -99,19 +101,25 @@ public final class CaseCuts {
   /** Works out the {@link #floors} and {@link #ceilings} of the first so many rows. */
   void date(ChainLabels chain, int count) {
     Arrays.setAll(kept, row -> row);
-    date(chain, count, null);
+    findFloors(chain.past(), count, null);
+    findCeilings(chain.future(), count, null);
   }
 
-  /** The same by place in {@link #kept}, and without the range that has these first states. */
-  private void date(ChainLabels chain, int count, int[] skipped) {
+  /** By place in {@link #kept}, and without the range that has these first states. */
+  private void findFloors(EventLabels past, int count, int[] skipped) {
     Arrays.fill(floors, 0, count, 0);
-    Arrays.fill(ceilings, 0, count, EventLabels.NEVER);
     for (int range = 0; range < from.length; range++) {
       if (from[range] != skipped) {
-        raiseFloors(chain.past(), count, processes[range], from[range]);
-        if (to[range] != null) {
-          lowerCeilings(chain.future(), count, processes[range], to[range]);
-        }
+        raiseFloors(past, count, processes[range], from[range]);
+      }
+    }
+  }
+
+  private void findCeilings(EventLabels future, int count, int[] skipped) {
+    Arrays.fill(ceilings, 0, count, EventLabels.NEVER);
+    for (int range = 0; range < from.length; range++) {
+      if (from[range] != skipped && to[range] != null) {
+        lowerCeilings(future, count, processes[range], to[range]);
       }
     }
   }
@@ -160,69 +168,116 @@ public final class CaseCuts {
    * Narrows a name for states at the cut to those that its row's cuts can have, and drops the rows
    * in which none is left.
    *
-   * @param halved by row, one more than the process that was just halved, or 0; null if all are 0.
-   *     The others tell that process nothing new
+   * @param halved by row, one more than the process that was just halved, negated in the lower
+   *     half; or 0. Only that process's new end has news, and only for the others. Null if all are
+   *     0
    */
   public void narrow(RowBatch batch, int slot, int[] halved) {
     load(batch);
     int[] process = batch.members(slot);
     int[] least = batch.from(slot);
     int[] greatest = batch.to(slot);
-    Arrays.fill(isLoose, 0, batch.size, false);
     for (int range = 0; range < from.length; range++) {
       if (from[range] != least) {
-        narrowByClocks(range, batch.size, process, least, greatest, halved);
+        narrowAlongProcesses(range, batch.size, process, least, greatest);
       }
     }
+    if (ordered) {
+      narrowByOrder(true, batch.size, process, least, greatest, halved);
+      narrowByOrder(false, batch.size, process, least, greatest, halved);
+    }
+
     int count = 0;
     for (int row = 0; row < batch.size; row++) {
       kept[count] = row;
-      count += isLoose[row] && least[row] <= greatest[row] ? 1 : 0;
-    }
-    if (count > 0) {
-      for (ChainLabels chain : order.finestChains()) {
-        narrowBy(chain, count, process, least, greatest);
-      }
-      if (order.trail.paysFor(count)) {
-        raiseByReceipts(count, process, least, greatest);
-      }
-    }
-
-    count = 0;
-    for (int row = 0; row < batch.size; row++) {
-      kept[count] = row;
-      count += least[row] <= greatest[row] ? 1 : 0;
+      count += least[row] - greatest[row] - 1 >>> 31;
     }
     batch.keep(kept, count);
   }
 
-  private void narrowByClocks(
-      int range, int size, int[] process, int[] least, int[] greatest, int[] halved) {
+  private void narrowAlongProcesses(
+      int range, int size, int[] process, int[] least, int[] greatest) {
+    int[] others = processes[range];
+    int[] starts = from[range];
+    int[] ends = to[range] == null ? greatest : to[range];
+    for (int row = 0; row < size; row++) {
+      int isElsewhere = -(others[row] ^ process[row]) >> 31;
+      least[row] = Math.max(least[row], starts[row] & ~isElsewhere);
+      greatest[row] = Math.min(greatest[row], ends[row] | isElsewhere >>> 1);
+    }
+  }
+
+  /**
+   * Raises the least states, or else lowers the greatest. A range that becomes empty ends before it
+   * starts.
+   */
+  private void narrowByOrder(
+      boolean raises, int size, int[] process, int[] least, int[] greatest, int[] halved) {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      int news = halved == null ? 0 : raises ? halved[row] : -halved[row];
+      kept[count] = row;
+      count += news >= 0 & news != process[row] + 1 & least[row] <= greatest[row] ? 1 : 0;
+    }
+    Arrays.fill(isLoose, 0, count, false);
+    boolean anyIsLoose = false;
+    for (int range = 0; range < from.length; range++) {
+      if (from[range] != least && (raises || to[range] != null)) {
+        anyIsLoose |= narrowByClocks(raises, range, count, process, raises ? least : greatest);
+      }
+    }
+    int loose = 0;
+    for (int i = 0; anyIsLoose && i < count; i++) {
+      int row = kept[i];
+      kept[loose] = row;
+      loose += isLoose[i] & least[row] <= greatest[row] ? 1 : 0;
+    }
+    if (loose > 0) {
+      narrowByChains(raises, loose, process, least, greatest);
+    }
+  }
+
+  /** Returns whether it has marked some row as loose. */
+  private boolean narrowByClocks(boolean raises, int range, int count, int[] process, int[] ends) {
     GroupClocks groups = order.groups;
     boolean hasTicks = order.order.hasTicks();
     int[] others = processes[range];
-    int[] starts = from[range];
-    int[] ends = to[range];
-    for (int row = 0; row < size; row++) {
-      int own = process[row];
-      int other = others[row];
-      int floor = 0;
-      int ceiling = Integer.MAX_VALUE;
-      if (other == own) {
-        floor = starts[row];
-        ceiling = ends == null ? ceiling : ends[row];
-      } else if (ordered
-          && (halved == null || halved[row] != own + 1)
-          && (starts[row] > lower[other] || ends != null && ends[row] < upper[other])) {
-        boolean areGrouped = groups.areGrouped(other, own);
-        isLoose[row] |= hasTicks || !areGrouped;
-        if (areGrouped) {
-          floor = groups.leastBeside(other, starts[row], own);
-          ceiling = ends == null ? ceiling : groups.greatestBeside(other, ends[row], own);
+    int[] states = raises ? from[range] : to[range];
+    int[] ofBox = raises ? lower : upper;
+    int found = 0;
+    boolean anyIsLoose = false;
+    for (int i = 0; i < count; i++) {
+      int row = kept[i];
+      if (others[row] != process[row] && states[row] != ofBox[others[row]]) {
+        boolean areGrouped = groups.areGrouped(others[row], process[row]);
+        grouped[found] = row;
+        found += areGrouped ? 1 : 0;
+        if (hasTicks || !areGrouped) {
+          anyIsLoose = isLoose[i] = true;
         }
       }
-      least[row] = Math.max(least[row], floor);
-      greatest[row] = Math.min(greatest[row], ceiling);
+    }
+    if (raises) {
+      groups.raise(grouped, found, others, states, process, ends);
+    } else {
+      groups.lower(grouped, found, others, states, process, ends);
+    }
+    return anyIsLoose;
+  }
+
+  private void narrowByChains(
+      boolean raises, int count, int[] process, int[] least, int[] greatest) {
+    for (ChainLabels chain : order.finestChains()) {
+      if (raises) {
+        findFloors(chain.past(), count, least);
+        moveEnds(chain.future(), floors, 0, count, process, least, greatest);
+      } else {
+        findCeilings(chain.future(), count, least);
+        moveEnds(chain.past(), ceilings, 1, count, process, least, greatest);
+      }
+    }
+    if (raises && order.trail.paysFor(count)) {
+      raiseByReceipts(count, process, least, greatest);
     }
   }
 
@@ -230,19 +285,14 @@ public final class CaseCuts {
     for (int range = 0; range < from.length; range++) {
       for (int i = 0; i < count && from[range] != least; i++) {
         int row = kept[i];
-        int heard =
-            order.trail.heardOf(
-                processes[range][row], from[range][row], process[row], greatest[row] + 1);
-        least[row] = Math.max(least[row], heard);
+        if (least[row] <= greatest[row]) {
+          int heard =
+              order.trail.heardOf(
+                  processes[range][row], from[range][row], process[row], greatest[row] + 1);
+          least[row] = Math.max(least[row], heard);
+        }
       }
     }
-  }
-
-  /** A range that becomes empty ends just before it starts. */
-  private void narrowBy(ChainLabels chain, int count, int[] process, int[] least, int[] greatest) {
-    date(chain, count, least);
-    moveEnds(chain.future(), floors, 0, count, process, least, greatest);
-    moveEnds(chain.past(), ceilings, 1, count, process, least, greatest);
   }
 
   /**

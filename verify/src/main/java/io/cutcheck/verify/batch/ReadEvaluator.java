@@ -135,7 +135,7 @@ public final class ReadEvaluator extends Evaluator {
       int process = state.processes[row];
       // A key that is gone for good is unlike all that it was before.
       boolean isGone =
-          state.to[row] == context.run.length(process) && !isVariable && table.values[last] == 0;
+          !isVariable && table.values[last] == 0 && state.to[row] == context.run.length(process);
       int middle = table.states[isGone ? last : first + last + 1 >> 1] - table.origins[process];
       include(row, table.values[first + 1], table.values[last]);
       hints[row] = state.hint(row, middle, last - first, true);

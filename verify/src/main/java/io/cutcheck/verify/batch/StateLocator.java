@@ -17,7 +17,8 @@ final class StateLocator {
   private final BlockContext context;
   private final StatePath term;
   private final int slot;
-  private final boolean isOwn;
+  private final SplitHint.Rank valueRank;
+  private final SplitHint.Rank positionRank;
 
   /** The dimension of a name for past states; or negative, for a state at the cut. */
   private final int dimension;
@@ -30,7 +31,9 @@ final class StateLocator {
     this.term = term;
     this.slot = term.name().number();
     boolean isCurrent = term.name() instanceof Name.States states && states.isCurrent();
-    this.isOwn = !isCurrent || context.outerNames.contains(term.name());
+    boolean isOwn = !isCurrent || context.outerNames.contains(term.name());
+    this.valueRank = isOwn ? SplitHint.Rank.OWN_VALUE : SplitHint.Rank.OTHER_VALUE;
+    this.positionRank = isOwn ? SplitHint.Rank.OWN_POSITION : SplitHint.Rank.OTHER_POSITION;
     this.dimension = isCurrent ? -1 : SplitHint.dimensionOf(term.name());
     if (term.source() != StatePath.Source.NAME || term.back() != 0) {
       processes = new int[context.sizes.batch()];
@@ -85,11 +88,10 @@ final class StateLocator {
 
   /** A hint to halve the row's range just before this state, which is not the range's first. */
   long hint(int row, int state, int weight, boolean ofValue) {
-    SplitHint.Rank rank =
-        isOwn
-            ? ofValue ? SplitHint.Rank.OWN_VALUE : SplitHint.Rank.OWN_POSITION
-            : ofValue ? SplitHint.Rank.OTHER_VALUE : SplitHint.Rank.OTHER_POSITION;
     return SplitHint.of(
-        rank, weight, dimension < 0 ? processes[row] : dimension, state + term.back());
+        ofValue ? valueRank : positionRank,
+        weight,
+        dimension < 0 ? processes[row] : dimension,
+        state + term.back());
   }
 }

@@ -24,8 +24,4 @@ public record Column(Source source, String name, ValueTest test) {
   public static Column of(Expr.Property property, ValueTest test) {
     return new Column(Source.valueOf(property.name()), "", test);
   }
-
-  long tested(long value) {
-    return test == null ? value : test.applyAsLong(value);
-  }
 }

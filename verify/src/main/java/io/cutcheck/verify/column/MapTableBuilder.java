@@ -13,13 +13,20 @@ import java.util.Arrays;
 final class MapTableBuilder {
   private static final int STEPS_PER_CHANGE = 4;
 
+  private static final int BATCH = 512;
+
   private final MapChanges map;
   private final Column column;
   private final int[] origins;
   private final int[] firstOfKey;
 
+  /** Whether its values are those of the map. Otherwise each series is 1 and 0 in turn. */
+  private final boolean hasValues;
+
   /** A bit for each change that is a step. */
   private final long[] marks;
+
+  private final long[] batch = new long[BATCH];
 
   // By step.
   private int[] states;
@@ -29,6 +36,7 @@ final class MapTableBuilder {
   MapTableBuilder(Run run, Column column) {
     this.map = run.map(column.name()).orElseThrow();
     this.column = column;
+    this.hasValues = column.source() == Column.Source.ENTRY && column.test() == null;
     this.origins = new int[run.processes()];
     Arrays.setAll(origins, process -> run.first(process) + process);
     this.firstOfKey = new int[map.keyCount() + 1];
@@ -51,23 +59,41 @@ final class MapTableBuilder {
     return inSeries();
   }
 
-  private long valueOf(int change) {
-    boolean isEntry = column.source() == Column.Source.ENTRY;
-    return column.tested(isEntry ? map.value(change) : map.isRemoval(change) ? 0 : 1);
-  }
-
   /** For the changes of one process. Before and after, the last value of each key is 0. */
   private void mark(int start, int end, long[] last) {
-    for (int change = start; change < end; change++) {
-      int key = map.key(change);
-      long value = valueOf(change);
-      long isStep = (value - last[key] | last[key] - value) >>> 63;
-      last[key] = value;
-      marks[change >> 6] |= isStep << change;
-      firstOfKey[key + 1] += (int) isStep;
+    for (int from = start; from < end; from += BATCH) {
+      int count = Math.min(BATCH, end - from);
+      read(from, count);
+      markBatch(from, count, last);
     }
     for (int change = start; change < end; change++) {
       last[map.key(change)] = 0;
+    }
+  }
+
+  private void read(int from, int count) {
+    if (column.source() == Column.Source.ENTRY) {
+      for (int i = 0; i < count; i++) {
+        batch[i] = map.value(from + i);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        batch[i] = map.presence(from + i);
+      }
+    }
+    if (column.test() != null) {
+      column.test().apply(batch, 0, count, batch);
+    }
+  }
+
+  private void markBatch(int from, int count, long[] last) {
+    for (int i = 0; i < count; i++) {
+      int key = map.key(from + i);
+      long difference = batch[i] ^ last[key];
+      long isStep = (difference | -difference) >>> 63;
+      last[key] = batch[i];
+      marks[from + i >> 6] |= isStep << from + i;
+      firstOfKey[key + 1] += (int) isStep;
     }
   }
 
@@ -80,7 +106,9 @@ final class MapTableBuilder {
         }
         int step = next[map.key(change)]++;
         states[step] = origins[process] + map.state(change);
-        values[step] = valueOf(change);
+        if (hasValues) {
+          values[step] = map.value(change);
+        }
         owners[step] = (char) process;
       }
     }
@@ -88,18 +116,23 @@ final class MapTableBuilder {
 
   /** The owners of the steps make way for those of the series. */
   private StepTable inSeries() {
+
     int[] firstSeries = new int[firstOfKey.length];
     int[] firstStep = new int[states.length];
     int series = 0;
     for (int key = 1, step = 0; key < firstOfKey.length; key++) {
-      for (int process = -1; step < firstOfKey[key]; step++) {
+      for (int process = -1, value = 0, end = firstOfKey[key]; step != end; step++) {
         int isFirst = process - owners[step] >>> 31;
         process = owners[series] = owners[step];
         firstStep[series] = step;
         series += isFirst;
+        if (!hasValues) {
+          values[step] = value = value ^ 1 | isFirst;
+        }
       }
       firstSeries[key] = series;
     }
+
     firstStep[series] = states.length - 1;
     return new StepTable(
         column,

@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
  */
 public record ValueTest(long least, long greatest, LongSet only, boolean isNegated)
     implements LongUnaryOperator {
+  private static final int FEW_VALUES = 6;
+
   public static ValueTest between(long least, long greatest) {
     return new ValueTest(least, greatest, null, false);
   }
@@ -39,8 +41,23 @@ public record ValueTest(long least, long greatest, LongSet only, boolean isNegat
     for (int at = start, stop = only == null ? end : start; at < stop; at++) {
       results[at] = isWithin(values[at] - least, greatest - least) ^ flip;
     }
-    for (int at = start; only != null && at < end; at++) {
+    boolean isShort = only != null && only.size() <= FEW_VALUES;
+    if (isShort) {
+      applyList(only.toLongArray(), values, start, end, results);
+    }
+    for (int at = start; only != null && !isShort && at < end; at++) {
       results[at] = applyAsLong(values[at]);
+    }
+  }
+
+  /** Unlike hashing, this has no branch to mispredict. */
+  private void applyList(long[] listed, long[] values, int start, int end, long[] results) {
+    for (int at = start; at < end; at++) {
+      long differsFromAll = -1;
+      for (int i = 0; i != listed.length; i++) {
+        differsFromAll &= values[at] - listed[i] | listed[i] - values[at];
+      }
+      results[at] = (isNegated ? differsFromAll : ~differsFromAll) >>> 63;
     }
   }
 

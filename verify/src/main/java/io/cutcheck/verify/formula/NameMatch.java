@@ -20,10 +20,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Puts some names in the place of others, so that two aggregates can be compared. */
-record NameMatch(Map<Name, Name> replacements) {
+public record NameMatch(Map<Name, Name> replacements) {
 
   /** Nothing, unless each name ranges over the same as the one that takes its place. */
-  static Optional<NameMatch> of(List<Name> from, List<Name> to) {
+  public static Optional<NameMatch> of(List<Name> from, List<Name> to) {
     Map<Name, Name> replacements = new HashMap<>();
     for (int i = 0; from.size() == to.size() && i < from.size(); i++) {
       if (rangeAlike(from.get(i), to.get(i)) && !replacements.containsValue(to.get(i))) {
@@ -62,7 +62,7 @@ record NameMatch(Map<Name, Name> replacements) {
     };
   }
 
-  JoinFormula in(JoinFormula formula) {
+  public JoinFormula in(JoinFormula formula) {
     return switch (formula) {
       case Constant _ -> formula;
       case Read it -> new Read(in(it.state()), it.table(), in(it.key()));

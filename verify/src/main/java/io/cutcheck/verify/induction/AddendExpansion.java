@@ -71,6 +71,7 @@ final class AddendExpansion {
   private final Run run;
   private final Meter meter;
   private final EventEffect effect;
+  private final ProductExpansion products;
   private final Track[] trackOf;
 
   /** Under a bound on skew, each event's place in an order that keeps to the clocks; else null. */
@@ -106,6 +107,11 @@ final class AddendExpansion {
     this.trackOf = IntStream.range(0, run.processes()).mapToObj(Track::new).toArray(Track[]::new);
     this.ranks = order.order.hasTicks() ? ranksByTick(order.order) : null;
     this.tracks = new Track[run.processes()];
+    this.products = new ProductExpansion(order, this::rankOf, meter);
+  }
+
+  private int rankOf(int event) {
+    return ranks == null ? run.rank(event) : ranks[event];
   }
 
   /** The sort is stable, so the result keeps to the messages too. */
@@ -126,6 +132,9 @@ final class AddendExpansion {
   }
 
   void expand(Part newAddend, Polynomial into) {
+    if (products.expand(newAddend, into)) {
+      return;
+    }
     addend = newAddend;
     sum = into;
     while (width > 0) {
@@ -176,7 +185,7 @@ final class AddendExpansion {
   }
 
   private void note(int event, int process) {
-    events.add((long) (ranks == null ? run.rank(event) : ranks[event]) << Integer.SIZE | event);
+    events.add((long) rankOf(event) << Integer.SIZE | event);
     if (trackOf[process].last == NOT_IN_ADDEND) {
       trackOf[process].last = 0;
       int index = width++;

@@ -7,7 +7,10 @@ import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.EventWeightsBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,7 +26,10 @@ final class Polynomial {
   private final Run run;
   private final Meter meter;
 
-  /** By a product of several events, its factor. None is 0. */
+  /** By a product of two events, the less in the high half, its factor. None is 0. */
+  private Long2LongOpenHashMap pairs = new Long2LongOpenHashMap();
+
+  /** The same for more events, which ascend. */
   private Map<IntList, Long> products = new HashMap<>();
 
   Polynomial(Precedence order, Meter meter) {
@@ -33,30 +39,59 @@ final class Polynomial {
     this.linear = new EventWeightsBuilder(run, meter);
   }
 
-  /** The events ascend. The list is not kept. */
-  void add(IntList events, long factor) {
+  /** The events may come in any order, and several on one process. The list is not kept. */
+  void add(IntList given, long factor) {
+    IntList events = given.size() == 1 ? given : lastOfEachProcess(given);
     if (events.size() == 1) {
       linear.add(events.getInt(0), factor);
       return;
     }
-    meter.charge(40);
-    products.merge(
-        new IntArrayList(events), factor, (a, b) -> Math.addExact(a, b) == 0 ? null : a + b);
-    if (products.size() > CheckerLimits.scaled(CheckerLimits.MOST_PRODUCTS, run)) {
+    meter.charge(events.size() == 2 ? 10 : 40);
+    if (events.size() == 2) {
+      long pair = (long) events.getInt(0) << Integer.SIZE | events.getInt(1);
+      if (Math.addExact(pairs.addTo(pair, factor), factor) == 0) {
+        pairs.remove(pair);
+      }
+    } else {
+      products.merge(events, factor, (a, b) -> Math.addExact(a, b) == 0 ? null : a + b);
+    }
+
+    if (pairs.size() + products.size() > CheckerLimits.scaled(CheckerLimits.MOST_PRODUCTS, run)) {
+
       throw new CheckerLimitReached("a sum has too many products");
     }
+  }
+
+  private IntList lastOfEachProcess(IntList given) {
+    int[] events = given.toIntArray();
+    IntArrays.quickSort(events);
+    int count = 0;
+    for (int event : events) {
+      count -= count > 0 && run.processOf(events[count - 1]) == run.processOf(event) ? 1 : 0;
+      events[count++] = event;
+    }
+    return IntArrayList.wrap(events, count);
   }
 
   /** Most products have cancelled by now. Only for the others is the order asked. */
   boolean isLinear() {
     Map<IntList, Long> given = products;
+    Long2LongMap givenPairs = pairs;
     products = new HashMap<>();
-    for (Map.Entry<IntList, Long> product : given.entrySet()) {
-      IntList latest = new IntArrayList(product.getKey());
-      latest.removeIf(event -> product.getKey().intStream().anyMatch(it -> follows(it, event)));
-      add(latest, product.getValue());
+    pairs = new Long2LongOpenHashMap(givenPairs.size());
+    for (Long2LongMap.Entry pair : givenPairs.long2LongEntrySet()) {
+      addLatest(
+          IntList.of((int) (pair.getLongKey() >> Integer.SIZE), (int) pair.getLongKey()),
+          pair.getLongValue());
     }
-    return products.isEmpty();
+    given.forEach(this::addLatest);
+    return pairs.isEmpty() && products.isEmpty();
+  }
+
+  private void addLatest(IntList events, long factor) {
+    IntList latest = new IntArrayList(events);
+    latest.removeIf(event -> events.intStream().anyMatch(it -> follows(it, event)));
+    add(latest, factor);
   }
 
   private boolean follows(int later, int event) {

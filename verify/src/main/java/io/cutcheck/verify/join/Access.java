@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.batch.BlockContext;
@@ -46,7 +47,10 @@ record Access(
     JoinFormula given,
     JoinFormula restriction) {
 
-  /** Messages come from an index, if a conjunct tests a field that is a string, such as a kind. */
+  /**
+   * Messages come from an index, if a conjunct tests a field that is a string, such as a kind; or
+   * else from the states that pass a test of their senders or receivers.
+   */
   static Access members(BlockContext context, Name name, Block block) {
     for (JoinFormula conjunct : block.conjuncts()) {
       if (conjunct instanceof Apply(LongUnaryOperator test, Attribute read, _, _)
@@ -58,12 +62,32 @@ record Access(
         return of(List.of(name), scan, it -> it, conjunct, Constant.TRUE);
       }
     }
+    for (JoinFormula conjunct :
+        name instanceof Name.Messages ? block.conjuncts() : List.<JoinFormula>of()) {
+      if (new Conjunct(conjunct, 0).soleRead().orElse(null) instanceof Read read
+          && isAtAnEnd(read, (Name.Messages) name)) {
+        return of(
+            List.of(name),
+            next -> Scans.messagesAt(context, read, read != conjunct, next),
+            it -> it,
+            conjunct,
+            Constant.TRUE);
+      }
+    }
     return of(
         List.of(name),
         next -> Scans.members(context, name, next),
         it -> it,
         Constant.TRUE,
         Constant.TRUE);
+  }
+
+  private static boolean isAtAnEnd(Read read, Name.Messages message) {
+    return read.table().isVariable()
+        && read.state().name().equals(message)
+        && read.state().back() == 0
+        && (read.state().source() == StatePath.Source.SENDER
+            || message.stage() == Expr.MessageStage.RECEIVED);
   }
 
   private static Access of(

@@ -63,7 +63,10 @@ final class Bisection implements Sink {
     return this;
   }
 
-  /** By row of a batch with several ranges: one more than the process last halved, or 0. */
+  /**
+   * By row of a batch with several ranges: one more than the process last halved, negated in the
+   * lower half; or 0.
+   */
   int[] halved(RowBatch batch) {
     return batch.members(halvedSlot);
   }
@@ -120,7 +123,8 @@ final class Bisection implements Sink {
     from[row + 1] = state;
     if (halves.ranges.length > 1) {
       int[] halved = halved(halves);
-      halved[row] = halved[row + 1] = halves.members(slot)[row] + 1;
+      halved[row + 1] = halves.members(slot)[row] + 1;
+      halved[row] = -halved[row + 1];
     }
   }
 

@@ -52,7 +52,10 @@ abstract class LoopNest {
     this.compiler =
         new EvaluatorCompiler(
             context,
-            it -> it instanceof Aggregate a ? new AggregateEvaluator(context, plan, a) : null);
+            it ->
+                it instanceof Aggregate a
+                    ? new AggregateEvaluator(context, plan, a)
+                    : ofOuterNames(it));
     this.slot = context.newSlot();
     List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.neededConjuncts()));
     formulas.sort(Comparator.comparingInt(LoopNest::expense));
@@ -84,6 +87,11 @@ abstract class LoopNest {
       TableSpec spec,
       EvaluatorCompiler zones,
       BiFunction<JoinFormula, Summary.Rollup, Evaluator> rollups);
+
+  /** An evaluator for a formula that reads none of its names, if it has a quicker one; or null. */
+  Evaluator ofOuterNames(JoinFormula formula) {
+    return null;
+  }
 
   /** May drop the cases in which the order of events makes one of the conjuncts false. */
   Sink byOrder(List<Conjunct> tests, Sink next) {
@@ -137,8 +145,13 @@ abstract class LoopNest {
         Lists.map(accesses, it -> TableSpec.of(this, it, ready, rest.isEmpty()));
     Sink next = tests(names, ready, rest.isEmpty(), bind(rest, waiting, false, value, last));
     if (!isFirst) {
+      List<JoinFormula> differing =
+          isOutermost() && accesses.size() == 1
+              ? Disagreements.of(block, accesses.getFirst(), Lists.map(ready, Conjunct::formula))
+              : List.of();
+      Sink join = join(specs, differing, next);
       // A process has many keys, so the order is worth asking before a case meets them all.
-      return accesses.getFirst().proves() ? join(specs, next) : byOrder(earlier, join(specs, next));
+      return accesses.getFirst().proves() ? join : byOrder(earlier, join);
     }
     int settled = specs.getFirst().settled();
     return scan(
@@ -204,10 +217,10 @@ abstract class LoopNest {
     return spec.access().scan().apply(refine(spec.own(), steady(spec.keys(), next)));
   }
 
-  private Sink join(List<TableSpec> specs, Sink next) {
+  private Sink join(List<TableSpec> specs, List<JoinFormula> differing, Sink next) {
     TableJoin joins = null;
     for (TableSpec spec : specs.reversed()) {
-      joins = new TableJoin(this, spec, joins, next);
+      joins = new TableJoin(this, spec, differing, joins, next);
     }
     return steady(Lists.flatMap(specs, it -> it.probes()), joins);
   }

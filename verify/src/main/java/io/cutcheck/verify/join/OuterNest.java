@@ -61,7 +61,8 @@ final class OuterNest extends LoopNest {
 
   /** A cut of the context's box at which the block is true, or nothing if there is none. */
   static Optional<int[]> trueCut(BlockContext context, JoinPlan plan, Block block) {
-    if (Lists.any(block.conjuncts(), it -> ValueCombinations.refute(context, it))) {
+    if (Lists.any(block.conjuncts(), it -> ValueCombinations.refute(context, it))
+        || ValueDomain.refutes(context, plan, block)) {
       return Optional.empty();
     }
     var nest = new OuterNest(context, plan, block, List.of());
@@ -101,7 +102,11 @@ final class OuterNest extends LoopNest {
     halving =
         new Bisection(context, batch -> examine(batch, decided))
             .cuttingAt(this::ownReads, compiler);
-    pipeline(context.outerNames, Constant.TRUE, halving).push(start(context.unit()));
+    try {
+      pipeline(context.outerNames, Constant.TRUE, halving).push(start(context.unit()));
+    } catch (TableJoin.NoMatches _) {
+      // The cases that were still to come are closed too.
+    }
   }
 
   /** Those of one name only, since cutting two would pair all their pieces. */

@@ -2,6 +2,7 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.RowBatch;
+import java.util.Arrays;
 
 /**
  * Collects copies of an input batch's rows, each with new values in one slot, and passes them on a
@@ -48,6 +49,28 @@ final class RowBuffer {
     members[count] = member;
     if (++count == rows.length) {
       flush();
+    }
+  }
+
+  /**
+   * Adds a row for each member in a range of the list; or without one, for each number of the
+   * range.
+   */
+  void addAll(int row, int[] listed, int start, int end) {
+    for (int at = start; at < end; ) {
+      int more = Math.min(end - at, rows.length - count);
+      Arrays.fill(rows, count, count + more, row);
+      if (listed != null) {
+        System.arraycopy(listed, at, members, count, more);
+      }
+      for (int i = 0, first = count; listed == null && i < more; i++) {
+        members[first + i] = at + i;
+      }
+      at += more;
+      count += more;
+      if (count == rows.length) {
+        flush();
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.cutcheck.verify.join;
 import io.cutcheck.query.Expr;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.column.StepTable;
+import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.MessageField;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.StatePath;
@@ -28,7 +29,9 @@ final class Scans {
   }
 
   static Sink members(BlockContext context, Name name, Sink next) {
-    var buffer = new RowBuffer(context, name.number(), name instanceof Name.States, next);
+    var buffer =
+        new RowBuffer(
+            context, name.number(), name instanceof Name.States, inDomain(context, name, next));
     return buffer.filledBy(
         _ -> {
           switch (name) {
@@ -38,13 +41,15 @@ final class Scans {
                     0, process, firstState(context, it, process), lastState(context, process));
               }
             }
-            case Name.Messages it ->
-                addMessages(context.run, it, context.run.messages(), null, buffer);
-            case Name.Keys it -> {
-              for (int key = 0; it.map() != null && key < it.map().keyCount(); key++) {
-                buffer.add(0, key);
-              }
-            }
+            case Name.Messages it -> buffer.addAll(0, null, 0, context.run.messages());
+            case Name.Keys it ->
+                buffer.addAll(
+                    0,
+                    null,
+                    0,
+                    it.map() != null
+                        ? it.map().keyCount()
+                        : context.domainSizes.getOrDefault(it, 0));
           }
         });
   }
@@ -56,27 +61,73 @@ final class Scans {
       MessageField field,
       LongUnaryOperator test,
       Sink next) {
-    var buffer = new RowBuffer(context, name.number(), false, next);
+    var buffer = new RowBuffer(context, name.number(), false, inDomain(context, name, next));
     return buffer.filledBy(
         _ -> {
           for (IntArrayList group : context.columns.messagesBy(field.name(), context.meter)) {
             if (test.applyAsLong(field.applyAsLong(group.getInt(0))) != 0) {
-              addMessages(context.run, name, group.size(), group.elements(), buffer);
+              buffer.addAll(0, group.elements(), 0, group.size());
             }
           }
         });
   }
 
-  /** The first so many of the list; or without one, of the run. */
-  private static void addMessages(
-      Run run, Name.Messages name, int count, int[] listed, RowBuffer buffer) {
-    boolean mayBeLost = name.stage() != Expr.MessageStage.RECEIVED;
-    for (int index = 0; index < count; index++) {
-      int message = listed == null ? index : listed[index];
-      if (mayBeLost || run.receive(message) != Run.LOST) {
-        buffer.add(0, message);
-      }
+  /**
+   * Only the messages that are sent, or received, where a variable is 0; or else where it is not.
+   */
+  static Sink messagesAt(BlockContext context, JoinFormula.Read read, boolean isZero, Sink next) {
+    Name name = read.state().name();
+    var buffer = new RowBuffer(context, name.number(), false, inDomain(context, name, next));
+    StepTable table = read.table();
+    return buffer.filledBy(
+        _ -> {
+          context.charge(table.steps());
+          for (int process = 0; process < table.processes.length; process++) {
+            int before = context.first[process] - 1;
+            for (int step = table.firstStep[process], end = table.firstStep[process + 1];
+                step < end;
+                step++) {
+              if (table.values[step] == 0 == isZero) {
+                addEnds(
+                    context.run,
+                    read.state().source(),
+                    before + Math.max(1, table.states[step]),
+                    step + 1 < end ? before + table.states[step + 1] : context.first[process + 1],
+                    buffer);
+              }
+            }
+          }
+        });
+  }
+
+  private static void addEnds(
+      Run run, StatePath.Source end, int firstEvent, int endEvent, RowBuffer buffer) {
+    if (end == StatePath.Source.SENDER) {
+      buffer.addAll(0, null, run.firstSent(firstEvent), run.firstSent(endEvent));
+      return;
     }
+    for (int slot = run.firstReceipts()[firstEvent]; slot < run.firstReceipts()[endEvent]; slot++) {
+      buffer.add(0, run.received(slot));
+    }
+  }
+
+  /** Drops the lost messages, if the name is for received ones. */
+  private static Sink inDomain(BlockContext context, Name name, Sink next) {
+    if (!(name instanceof Name.Messages it && it.stage() == Expr.MessageStage.RECEIVED)) {
+      return next;
+    }
+    int[] kept = new int[context.sizes.batch()];
+    return Sink.of(
+        batch -> {
+          int[] messages = batch.members(name.number());
+          int count = 0;
+          for (int row = 0, size = batch.size; row < size; row++) {
+            kept[count] = row;
+            count += context.run.receive(messages[row]) == Run.LOST ? 0 : 1;
+          }
+          batch.keep(kept, count);
+        },
+        next);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.cutcheck.verify.batch.EvaluatorCompiler;
 import io.cutcheck.verify.batch.RowBatch;
 import io.cutcheck.verify.formula.JoinFormula;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * For the zone that each row of a batch is paired with, what a formula about the table's names
@@ -62,6 +63,13 @@ final class Summary extends Evaluator {
       high[row] = bounds[2 * zones[row] + 1];
     }
     context.charge(batch.size);
+  }
+
+  /** Whether it has a single value in each zone. */
+  boolean isExactInEachZone() {
+    summarise();
+    return IntStream.range(0, tree.zones())
+        .allMatch(zone -> bounds[2 * zone] == bounds[2 * zone + 1]);
   }
 
   private void summarise() {

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
 import io.cutcheck.verify.batch.EvaluatorCompiler;
@@ -12,6 +13,7 @@ import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,10 @@ final class TableJoin implements Sink {
   private final int zoneSlot;
   private final int[] kept;
   private final Evaluator[] probes;
+  private final Map<JoinFormula, Summary> hulls = new HashMap<>();
+
+  /** Its {@link Disagreements}. */
+  private final List<JoinFormula> differing;
 
   /** The join with the table that has the rest of the name's bindings, or null. */
   private final TableJoin other;
@@ -51,7 +57,16 @@ final class TableJoin implements Sink {
   private Consumer<RowBatch> byNest;
   private Sink toRows;
 
-  TableJoin(LoopNest nest, TableSpec spec, TableJoin other, Sink next) {
+  /** Ends an outermost nest, once it is known that no case can pass one of its joins. */
+  static final class NoMatches extends RuntimeException {
+    NoMatches() {
+      super(null, null, false, false);
+    }
+  }
+
+  TableJoin(
+      LoopNest nest, TableSpec spec, List<JoinFormula> differing, TableJoin other, Sink next) {
+    this.differing = differing;
     this.other = other;
     this.nest = nest;
     this.context = nest.context;
@@ -119,6 +134,9 @@ final class TableJoin implements Sink {
     table = new CandidateTable(context, spec.access().names(), nest.slot, keys);
     nest.scan(spec, table).push(nest.start(context.unit()));
     tree = new ZoneTree(context, table);
+    if (Lists.any(differing, it -> hull(it).isExactInEachZone())) {
+      throw new NoMatches();
+    }
     settled = spec.settled() | Conjunct.mask(spec.own()) & ~table.open;
     Map<Boolean, List<Conjunct>> tests =
         spec.onZones().stream().collect(Collectors.partitioningBy(Conjunct::needsOrder));
@@ -143,17 +161,21 @@ final class TableJoin implements Sink {
           : Evaluator.between(context, Long.MIN_VALUE, Long.MAX_VALUE);
     }
     if (Collections.disjoint(names, table.names)) {
-      return null;
+      return nest.ofOuterNames(formula);
     }
     if (table.names.containsAll(names) && !formula.readsCut()) {
-      return summary(formula, Summary.Rollup.HULL);
+      return hull(formula);
     }
     return formula instanceof Read it && table.names.contains(it.state().name())
         ? Evaluator.between(context, it.table().least, it.table().greatest)
         : null;
   }
 
-  private Evaluator summary(JoinFormula formula, Summary.Rollup rollup) {
+  private Summary hull(JoinFormula formula) {
+    return hulls.computeIfAbsent(formula, _ -> summary(formula, Summary.Rollup.HULL));
+  }
+
+  private Summary summary(JoinFormula formula, Summary.Rollup rollup) {
     return new Summary(nest.compiler, formula, rollup, table, tree, zoneSlot);
   }
 

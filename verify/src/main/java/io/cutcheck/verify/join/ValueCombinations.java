@@ -78,7 +78,7 @@ final class ValueCombinations {
   }
 
   /** It stops once there are more than so many. */
-  private static long[] valuesOf(StepTable table, int most, BlockContext context) {
+  static long[] valuesOf(StepTable table, int most, BlockContext context) {
     var values = new LongOpenHashSet();
     int step = 0;
     for (; step < table.steps() && values.size() <= most; step++) {

@@ -2,29 +2,43 @@ package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
 
 /**
  * Carries labels along the order that processes and messages give, in one pass over a run. The
- * events are listed in topological order, each with two that directly precede it, so that a pass
- * has no branch to mispredict. An event with fewer repeats one, or names itself; one with more is
- * listed again.
+ * events are listed in topological order, each with a send that it receives, so that a pass has no
+ * branch to mispredict. An event with none names itself, and one with more is listed again. The
+ * first event of a process is listed as its complement.
  */
 final class CausalSweep {
-  private static final int ENTRIES_BETWEEN_POLLS = 3 << 14;
+  private static final int ENTRIES_BETWEEN_POLLS = 2 << 14;
 
-  /** By event, the length of the longest causal chain that ends in it. */
-  final int[] lamportTimes;
+  /** Each of these events directly needs the one before it. */
+  final int[] longestChain;
 
   private final Run run;
   private final int[] entries;
 
   CausalSweep(Run run) {
     this.run = run;
-    this.lamportTimes = new int[run.events()];
-    this.entries = new int[3 * entryCount(run.firstReceipts(), 0, run.events())];
-    for (int rank = 0, at = 0; rank < run.events(); rank += ENTRIES_BETWEEN_POLLS) {
-      at = list(rank, Math.min(run.events(), rank + ENTRIES_BETWEEN_POLLS), at);
+    this.entries = new int[2 * entryCount(run.firstReceipts(), 0, run.events())];
+    int[] starts =
+        IntStream.range(0, run.processes())
+            .filter(it -> run.length(it) > 0)
+            .map(it -> run.rank(run.first(it)))
+            .sorted()
+            .toArray();
+    for (int i = 0, at = 0; i < starts.length; i++) {
+      int end = list(starts[i], i + 1 < starts.length ? starts[i + 1] : run.events(), at);
+      entries[at] = ~entries[at];
+      for (int again = at + 2; again < end && entries[again] == ~entries[at]; again += 2) {
+        entries[again] = entries[at];
+      }
+      at = end;
     }
+    this.longestChain = findLongestChain();
   }
 
   static int entryCount(int[] firstReceipts, int firstEvent, int endEvent) {
@@ -40,25 +54,19 @@ final class CausalSweep {
     int[] order = run.topologicalOrder();
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived().length == 0 ? new int[1] : run.sendsReceived();
-    int[] times = lamportTimes;
     int at = start;
     for (int rank = firstRank; rank < endRank; rank++) {
       int event = order[rank];
-      int previous = Math.max(event - 1, run.first(run.processOf(event)));
       int slot = firstReceipts[event];
       int end = firstReceipts[event + 1];
-      int time = times[previous];
+      // All ones if the event receives, so that choosing by it needs no branch.
+      int receives = slot - end >> 31;
       do {
-        // All ones if the event receives, so that choosing by it needs no branch.
-        int receives = slot - end >> 31;
-        int other = sends[slot & receives] & receives | previous & ~receives;
         entries[at++] = event;
-        entries[at++] = previous;
-        entries[at++] = other;
-        time = Math.max(time, times[other]);
+        entries[at++] = sends[slot & receives] & receives | event & ~receives;
       } while (++slot < end);
-      times[event] = time + 1;
     }
+
     return at;
   }
 
@@ -76,41 +84,44 @@ final class CausalSweep {
   }
 
   private static void forwards(int[] entries, int[] labels, int from, int to) {
-    for (int at = from; at < to; at += 3) {
-      int event = entries[at];
+    for (int at = from; at < to; at += 2) {
+      int isFirst = entries[at] >> 31;
+      int event = entries[at] ^ isFirst;
       labels[event] =
-          Math.max(labels[event], Math.max(labels[entries[at + 1]], labels[entries[at + 2]]));
+          Math.max(labels[event], Math.max(labels[event + ~isFirst], labels[entries[at + 1]]));
     }
   }
 
   private static void backwards(int[] entries, int[] labels, int from, int to) {
-    for (int at = to - 3; at >= from; at -= 3) {
-      int label = labels[entries[at]];
-      int previous = entries[at + 1];
-      int other = entries[at + 2];
+    for (int at = to - 2; at >= from; at -= 2) {
+      int isFirst = entries[at] >> 31;
+      int event = entries[at] ^ isFirst;
+      int label = labels[event];
+      int previous = event + ~isFirst;
+      int send = entries[at + 1];
       labels[previous] = Math.min(labels[previous], label);
-      labels[other] = Math.min(labels[other], label);
+      labels[send] = Math.min(labels[send], label);
     }
   }
 
-  int[] longestChain() {
+  /**
+   * Goes back from the last event, always to the latest that it directly needs. That is a longest
+   * chain as long as the order is by Lamport time.
+   */
+  private int[] findLongestChain() {
     int[] firstReceipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
-    int event = 0;
-    for (int process = 1; process <= run.processes(); process++) {
-      int last = Math.max(0, run.first(process) - 1);
-      event = last > event && lamportTimes[last] > lamportTimes[event] ? last : event;
-    }
-    int[] chain = new int[run.events() == 0 ? 0 : lamportTimes[event]];
-    for (int left = chain.length; left > 0; ) {
-      chain[--left] = event;
-      // Following a message where there is a choice takes the chain past more processes.
-      int send = -1;
+    IntArrayList chain = new IntArrayList();
+    for (int next = run.events() == 0 ? -1 : run.topologicalOrder()[run.events() - 1];
+        next >= 0; ) {
+      int event = next;
+      chain.add(event);
+      next = run.number(event) > 1 ? event - 1 : -1;
       for (int slot = firstReceipts[event]; slot < firstReceipts[event + 1]; slot++) {
-        send = lamportTimes[sends[slot]] == left ? Math.max(send, sends[slot]) : send;
+        next = next < 0 || run.rank(sends[slot]) > run.rank(next) ? sends[slot] : next;
       }
-      event = send >= 0 ? send : event - 1;
     }
-    return chain;
+
+    return IntArrays.reverse(chain.toIntArray());
   }
 }

@@ -27,6 +27,13 @@ public record ChainLabels(EventLabels past, EventLabels future) {
   /** The labels of the whole run; or nothing, if the events are no chain. */
   static Optional<ChainLabels> of(HappenedBefore order, int[] chain, Meter meter) {
     Run run = order.run();
+    if (!order.hasTicks() && Arrays.equals(chain, order.clocks.sweep().longestChain)) {
+      return Optional.of(order.clocks.longestChain(meter).labels());
+    }
+    if (chain.length == order.tickCount()
+        && IntStream.range(0, chain.length).allMatch(i -> chain[i] == run.events() + i)) {
+      return Optional.ofNullable(order.ticks);
+    }
     ChainLabels labels = blank(run, order.tickCount()).with(chain);
     if (IntStream.of(chain).anyMatch(event -> event < run.events())) {
       order.clocks.sweep().spread(labels, meter);

@@ -174,11 +174,19 @@ public final class ChainWindows implements Windows {
   }
 
   @Override
-  public int firstWith(Run run, int event, boolean may) {
+  public void firstWith(Run run, int[] events, int count, boolean may) {
     if (!labelsAllEvents) {
-      return Windows.super.firstWith(run, event, may);
+      Windows.super.firstWith(run, events, count, may);
+      return;
     }
-    return may ? firstThatMay(mayFrom.labels[event]) : firstThatMust(mustFrom.labels[event]);
+    // In a short loop of their own, the cache misses overlap.
+    int[] labels = (may ? mayFrom : mustFrom).labels;
+    for (int i = 0; i < count; i++) {
+      events[i] = labels[events[i]];
+    }
+    for (int i = 0; i < count; i++) {
+      events[i] = may ? firstThatMay(events[i]) : firstThatMust(events[i]);
+    }
   }
 
   private int firstThatMay(int label) {

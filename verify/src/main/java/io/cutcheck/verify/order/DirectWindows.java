@@ -4,7 +4,6 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.stream.Stream;
 
 /**
  * One window for each state of a process, in which the others are held only by the messages that
@@ -16,39 +15,57 @@ public final class DirectWindows implements Windows {
 
   // By process, some of its states in the high halves and states of the pivot in the low. Both
   // rise.
-  /** A receive, and the pivot's last state that it needs. */
+  /** A receive, and the pivot's last state that it needs. Null for a process without any. */
   private final LongArrayList[] receives;
 
   /** A send, and the pivot's first state that needs it. */
   private final LongArrayList[] sends;
 
+  private boolean areSendsListed;
+
+  /** Where the last search ended. States tend to be asked about in order. */
+  private int finger;
+
   public DirectWindows(Run run, int pivot, Meter meter) {
     this.run = run;
     this.pivot = pivot;
-    this.receives =
-        Stream.generate(LongArrayList::new).limit(run.processes()).toArray(LongArrayList[]::new);
-    this.sends =
-        Stream.generate(LongArrayList::new).limit(run.processes()).toArray(LongArrayList[]::new);
-    for (int state = 1, event = run.first(pivot); state < size(); state++, event++) {
-      meter.charge(10L * (1 + run.firstSent(event + 1) - run.firstSent(event)));
-      for (int message = run.firstSent(event); message < run.firstSent(event + 1); message++) {
-        if (run.receive(message) != Run.LOST) {
-          LongArrayList links = receives[run.destination(message)];
-          long link = (long) run.number(run.receive(message)) << 32;
-          while (!links.isEmpty() && links.topLong() > link) {
-            links.popLong();
-          }
-          links.add(link | state);
+    this.receives = new LongArrayList[run.processes()];
+    this.sends = new LongArrayList[run.processes()];
+    int first = run.firstSent(run.first(pivot));
+    int end = run.firstSent(run.first(pivot + 1));
+    meter.charge(6L * (size() + end - first));
+    for (int message = first; message < end; message++) {
+      if (run.receive(message) != Run.LOST) {
+        int process = run.destination(message);
+        LongArrayList links = linksOf(process, receives);
+        long link = (long) (run.receive(message) - run.first(process) + 1) << 32;
+        while (!links.isEmpty() && links.topLong() > link) {
+          links.popLong();
         }
+        links.add(link | run.send(message) - run.first(pivot) + 1);
       }
+    }
+  }
+
+  private static LongArrayList linksOf(int process, LongArrayList[] all) {
+    if (all[process] == null) {
+      all[process] = new LongArrayList();
+    }
+    return all[process];
+  }
+
+  /** A bound on an inbox does without them. */
+  private void listSends() {
+    for (int state = 1, event = run.first(pivot); state < size(); state++, event++) {
       for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
-        LongArrayList links = sends[run.processOf(run.sendsReceived()[slot])];
+        LongArrayList links = linksOf(run.processOf(run.sendsReceived()[slot]), sends);
         long link = (long) run.number(run.sendsReceived()[slot]) << 32;
         if (links.isEmpty() || links.topLong() < link) {
           links.add(link | state);
         }
       }
     }
+    areSendsListed = true;
   }
 
   @Override
@@ -70,12 +87,26 @@ public final class DirectWindows implements Windows {
     if (process == pivot) {
       return Math.min(state, size());
     }
+    if (!areSendsListed) {
+      listSends();
+    }
     int next = firstFrom(state, sends[process]);
-    return next == sends[process].size() ? size() : (int) sends[process].getLong(next);
+    return sends[process] == null || next == sends[process].size()
+        ? size()
+        : (int) sends[process].getLong(next);
   }
 
   /** No link has the pivot's state 0, so the key is never found. */
-  private static int firstFrom(int state, LongArrayList links) {
-    return -Arrays.binarySearch(links.elements(), 0, links.size(), (long) state << 32) - 1;
+  private int firstFrom(int state, LongArrayList links) {
+    if (links == null) {
+      return 0;
+    }
+    long key = (long) state << 32;
+    long[] all = links.elements();
+    int at = finger;
+    if (at > 0 && at + 2 < links.size() && all[at - 1] < key && key < all[at + 2]) {
+      return finger = at + (int) ((all[at] - key >>> 63) + (all[at + 1] - key >>> 63));
+    }
+    return finger = -Arrays.binarySearch(all, 0, links.size(), key) - 1;
   }
 }

@@ -19,7 +19,11 @@ public final class GroupClocks {
   // By process: its group or null, its number there, and once fetched their clocks.
   private final int[][] groupOf;
   private final int[] memberOf;
-  private final VectorClocks[] vectors;
+  private final OwnClocks[] vectors;
+
+  /** One member's part of its group's clocks, with all that a lookup needs one load away. */
+  private record OwnClocks(
+      VectorClocks group, int[] entries, int start, int width, int[][] limits) {}
 
   /**
    * Groups whose clocks would take too much memory are left out.
@@ -32,7 +36,7 @@ public final class GroupClocks {
     this.meter = meter;
     this.groupOf = new int[run.processes()][];
     this.memberOf = new int[groupOf.length];
-    this.vectors = new VectorClocks[groupOf.length];
+    this.vectors = new OwnClocks[groupOf.length];
     Arrays.fill(memberOf, -1);
     long room = CheckerLimits.scaled(CheckerLimits.CLOCK_ENTRIES, run);
     for (int[] group : groups) {
@@ -68,19 +72,47 @@ public final class GroupClocks {
   private void fetch(int[] group) {
     VectorClocks fetched = clocks.ofGroup(group, meter);
     for (int process : group) {
-      vectors[process] = fetched;
+      vectors[process] =
+          new OwnClocks(
+              fetched,
+              fetched.entries,
+              fetched.firstRow[memberOf[process]] * group.length,
+              group.length,
+              new int[group.length][]);
     }
   }
 
   /** The last state of the other process that this state needs. */
   public int leastBeside(int process, int state, int other) {
-    VectorClocks group = vectors[process];
-    return group
-        .entries[(group.firstRow[memberOf[process]] + state) * group.width + memberOf[other]];
+    OwnClocks own = vectors[process];
+    return own.entries[own.start + state * own.width + memberOf[other]];
   }
 
-  /** The last state of the other process that needs no later state than this. */
-  public int greatestBeside(int process, int state, int other) {
-    return vectors[process].limits(memberOf[process], memberOf[other])[state];
+  /**
+   * For some rows, raises a state of the second process to the last that the first one's state
+   * needs.
+   */
+  public void raise(
+      int[] rows, int count, int[] processes, int[] states, int[] others, int[] least) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      least[row] = Math.max(least[row], leastBeside(processes[row], states[row], others[row]));
+    }
+  }
+
+  /** Lowers it to the last that needs no later state than the first one's. */
+  public void lower(
+      int[] rows, int count, int[] processes, int[] states, int[] others, int[] greatest) {
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      int[] known = vectors[processes[row]].limits[memberOf[others[row]]];
+      int[] limits = known != null ? known : fetchLimits(processes[row], others[row]);
+      greatest[row] = Math.min(greatest[row], limits[states[row]]);
+    }
+  }
+
+  private int[] fetchLimits(int process, int other) {
+    OwnClocks own = vectors[process];
+    return own.limits[memberOf[other]] = own.group.limits(memberOf[process], memberOf[other]);
   }
 }

@@ -72,10 +72,11 @@ public final class Precedence {
     return finestChains;
   }
 
-  /** A number that rises along each process and message, and tends to with the ticks. */
+  /** A number that tends to rise along each process and message, and with the ticks. */
   public int timeOf(int event) {
     chains();
-    return longest.lamportTimes()[event] + order.lastTickBefore(event);
+    return (int) ((long) run.rank(event) * longest.events().length / run.events())
+        + order.lastTickBefore(event);
   }
 
   /** The quick test. The second state follows an event. */
@@ -155,11 +156,11 @@ public final class Precedence {
     return found;
   }
 
-  /** Along a path of messages, Lamport times rise and no label falls. */
+  /** Along a path of messages, ranks rise and no label falls. */
   private boolean mayFollow(int event, int earlier) {
     int[] past = longest.labels().past().labels;
     int[] future = longest.labels().future().labels;
-    return longest.lamportTimes()[event] > longest.lamportTimes()[earlier]
+    return run.rank(event) > run.rank(earlier)
         && past[event] >= past[earlier]
         && future[event] >= future[earlier]
         && order.lastTickBefore(event) >= order.lastTickBefore(earlier);

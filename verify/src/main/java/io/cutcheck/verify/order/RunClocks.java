@@ -15,18 +15,15 @@ import java.util.stream.IntStream;
  * share between threads.
  */
 public final class RunClocks {
+
   private final Run run;
   private final MeteredCache<ClockSkew, HappenedBefore> orders = new MeteredCache<>(2);
   private final MeteredCache<IntList, VectorClocks> groups;
   private CausalSweep sweep;
   private LongestChain longestChain;
 
-  /**
-   * A longest causal chain. Its labels order nearly all events that are far apart.
-   *
-   * @param lamportTimes by event, the length of the longest chain that ends in it
-   */
-  record LongestChain(int[] events, ChainLabels labels, int[] lamportTimes) {}
+  /** A longest causal chain. Its labels order nearly all events that are far apart. */
+  record LongestChain(int[] events, ChainLabels labels) {}
 
   public RunClocks(Run run) {
     this.run = run;
@@ -48,12 +45,9 @@ public final class RunClocks {
 
   synchronized LongestChain longestChain(Meter meter) {
     if (longestChain == null) {
-      int[] events = sweep().longestChain();
+      int[] events = sweep().longestChain;
       longestChain =
-          new LongestChain(
-              events,
-              sweep.spread(ChainLabels.blank(run, 0).with(events), meter),
-              sweep.lamportTimes);
+          new LongestChain(events, sweep.spread(ChainLabels.blank(run, 0).with(events), meter));
     }
     return longestChain;
   }

@@ -3,7 +3,7 @@ package io.cutcheck.verify.order;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.MeteredCache;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** The windows of chains through a whole run. Questions about one run often share a chain. */
@@ -11,7 +11,20 @@ public final class WindowCache {
 
   private final CutInterval whole;
 
-  private final MeteredCache<IntArrayList, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
+  private final MeteredCache<ChainKey, Optional<ChainWindows>> byChain = new MeteredCache<>(3);
+  private final MeteredCache<Integer, ChainWindows> ofLongest = new MeteredCache<>(2);
+
+  private record ChainKey(int[] events) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof ChainKey it && Arrays.equals(events, it.events);
+    }
+
+    @Override
+    public int hashCode() {
+      return events.length;
+    }
+  }
 
   public WindowCache(HappenedBefore order) {
 
@@ -25,7 +38,7 @@ public final class WindowCache {
   /** Nothing, if the events are no chain. Only the windows of the whole run are kept. */
   public Optional<ChainWindows> of(CutInterval cuts, int[] chain, Meter meter) {
     return cuts.isWhole()
-        ? byChain.get(IntArrayList.wrap(chain), meter, own -> ChainWindows.of(whole, chain, own))
+        ? byChain.get(new ChainKey(chain), meter, own -> ChainWindows.of(whole, chain, own))
         : ChainWindows.of(cuts, chain, meter);
   }
 
@@ -36,6 +49,6 @@ public final class WindowCache {
   public ChainWindows ofLongestChain(boolean thinned, Meter meter) {
     meter.charge(9L * whole.run().events());
     int most = thinned ? CheckerLimits.MOST_THINNED_WINDOWS : Integer.MAX_VALUE;
-    return ChainWindows.ofLongestChain(whole, most, meter);
+    return ofLongest.get(most, meter, own -> ChainWindows.ofLongestChain(whole, most, own));
   }
 }

@@ -23,10 +23,15 @@ public interface Windows {
   /** The first window in which the process must have got to this state; {@link #size} if none. */
   int mustReach(int process, int state);
 
-  /** The first window that may have the event, or else the first that must. */
-  default int firstWith(Run run, int event, boolean may) {
-    int process = run.processOf(event);
-    int state = event - run.first(process) + 1;
-    return may ? mayReach(process, state) : mustReach(process, state);
+  /**
+   * Replaces each of the first so many events by the first window that may have it, or else that
+   * must.
+   */
+  default void firstWith(Run run, int[] events, int count, boolean may) {
+    for (int i = 0; i < count; i++) {
+      int process = run.processOf(events[i]);
+      int state = events[i] - run.first(process) + 1;
+      events[i] = may ? mayReach(process, state) : mustReach(process, state);
+    }
   }
 }

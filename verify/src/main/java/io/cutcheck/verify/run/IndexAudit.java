@@ -3,6 +3,7 @@ package io.cutcheck.verify.run;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.TimestampRanks;
 import io.cutcheck.trace.Timestamps;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 
 /**
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
  * branch, their cache misses overlap.
  */
 record IndexAudit(Run run) {
+  private static final int BATCH = 1024;
+
   static void require(boolean agrees, String name) {
     if (!agrees) {
       throw new IllegalStateException("the index of " + name + " disagrees with the run");
@@ -24,13 +27,22 @@ record IndexAudit(Run run) {
   boolean agreesOnOrder() {
     return run.topologicalOrder().length == run.events()
         && IntStream.range(0, run.processes()).allMatch(this::agreesOnEvents)
+        && agreesOnRanks()
         && agreesOnSends()
         && agreesOnReceipts();
   }
 
-  /** Ranks rise along the process and are places in the order. Its lists follow each other. */
-  private boolean agreesOnEvents(int process) {
+  private boolean agreesOnRanks() {
     int[] order = run.topologicalOrder();
+    int differences = 0;
+    for (int rank = 0; rank < order.length; rank++) {
+      differences |= run.rank(order[rank]) ^ rank;
+    }
+    return differences == 0;
+  }
+
+  /** Ranks rise along the process. Its lists follow each other. */
+  private boolean agreesOnEvents(int process) {
     int[] slots = run.firstReceipts();
     int differences = 0;
     int tests = 0;
@@ -38,7 +50,7 @@ record IndexAudit(Run run) {
         event < end;
         event++) {
       int rank = run.rank(event);
-      differences |= order[rank] ^ event | run.processOf(event) ^ process;
+      differences |= run.processOf(event) ^ process;
       tests |= rank - least | slots[event + 1] - slots[event];
       tests |= run.firstSent(event + 1) - run.firstSent(event);
       least = rank + 1;
@@ -59,31 +71,54 @@ record IndexAudit(Run run) {
   private boolean agreesOnReceipts() {
     int[] slots = run.firstReceipts();
     int[] sends = run.sendsReceived();
-    int[] listed = new int[run.messages() / Integer.SIZE + 1];
-    int differences = 0;
-    int tests = 0;
-    for (int slot = 0; slot < sends.length; slot++) {
-      int message = run.received(slot);
-      differences |= run.send(message) ^ sends[slot] | listed[message >> 5] & 1 << message;
-      listed[message >> 5] |= 1 << message;
-    }
-    for (int slot = 0; slot < sends.length; slot++) {
-      int receive = run.receive(run.received(slot));
-      if (receive == Run.LOST) {
+    int[] receives = new int[BATCH];
+    int[] ranks = new int[BATCH];
+    BitSet listed = new BitSet();
+    for (int start = 0; start < sends.length; start += BATCH) {
+      int count = Math.min(BATCH, sends.length - start);
+      if (!lookUpEnds(start, count, receives, ranks)
+          || !agreesOnSlots(start, count, receives, ranks, listed)) {
         return false;
       }
-      tests |= slot - slots[receive] | slots[receive + 1] - 1 - slot;
-      tests |= run.rank(receive) - 1 - run.rank(sends[slot]);
     }
+
     int received = 0;
     for (int message = 0, end = run.messages(); message < end; message++) {
       received += run.receive(message) == Run.LOST ? 0 : 1;
     }
-    return differences == 0
-        && tests >= 0
-        && slots[0] == 0
-        && slots[run.events()] == received
-        && sends.length == received;
+    return slots[0] == 0 && slots[run.events()] == received && sends.length == received;
+  }
+
+  /**
+   * Gives the receives of some slots' messages, and the ranks of their sends. False if one is lost,
+   * or has another send.
+   */
+  private boolean lookUpEnds(int start, int count, int[] receives, int[] ranks) {
+    int[] sends = run.sendsReceived();
+    int differences = 0;
+    for (int i = 0; i < count; i++) {
+      int message = run.received(start + i);
+      receives[i] = run.receive(message);
+      ranks[i] = run.rank(sends[start + i]);
+      differences |= run.send(message) ^ sends[start + i] | receives[i] >> 31;
+    }
+    return differences == 0;
+  }
+
+  /** Only an event with several slots could list a message twice. */
+  private boolean agreesOnSlots(int start, int count, int[] receives, int[] ranks, BitSet listed) {
+    int[] slots = run.firstReceipts();
+    int tests = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = start + i;
+      int margins = slot - slots[receives[i]] | slots[receives[i] + 1] - 1 - slot;
+      tests |= margins | run.rank(receives[i]) - 1 - ranks[i];
+      if (margins > 0) {
+        tests |= listed.get(run.received(slot)) ? -1 : 0;
+        listed.set(run.received(slot));
+      }
+    }
+    return tests >= 0;
   }
 
   /** All deliveries add up. */

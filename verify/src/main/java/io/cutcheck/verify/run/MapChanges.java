@@ -60,6 +60,11 @@ public final class MapChanges {
     return columns.isRemoval(change);
   }
 
+  /** 0 for a removal, and otherwise 1. */
+  public int presence(int change) {
+    return columns.presence(change);
+  }
+
   /** How many keys the map ever has, on any process; at least one. */
   public int keyCount() {
     return columns.keyCount();

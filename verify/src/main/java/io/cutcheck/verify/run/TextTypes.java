@@ -8,6 +8,8 @@ import java.util.function.Function;
 
 /** Tells which expressions are strings, which matters only where a value meets a map's key. */
 public final class TextTypes {
+  private static final int DIGITS_THAT_FIT = 18;
+
   private TextTypes() {}
 
   /**
@@ -39,11 +41,17 @@ public final class TextTypes {
     if (start == text.length() || text.charAt(start) == '0' && text.length() > 1) {
       return OptionalLong.empty();
     }
+    long magnitude = 0;
     for (int at = start; at < text.length(); at++) {
       if (text.charAt(at) < '0' || text.charAt(at) > '9') {
         return OptionalLong.empty();
       }
+      magnitude = 10 * magnitude + text.charAt(at) - '0';
     }
+    if (start == 0 && text.length() <= DIGITS_THAT_FIT) {
+      return OptionalLong.of(magnitude);
+    }
+
     try {
       return OptionalLong.of(Long.parseLong(text));
     } catch (NumberFormatException _) {

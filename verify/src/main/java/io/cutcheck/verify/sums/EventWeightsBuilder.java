@@ -145,8 +145,9 @@ public final class EventWeightsBuilder {
     for (int i = 0; unit != 1 && i < events.length; i++) {
       weights[i] = unit == -1 ? Math.negateExact(weights[i]) : weights[i] / unit;
     }
+    meter.charge(events.length);
     return new LinearForm(
-        new EventWeights(events, weights),
+        EventWeights.of(events, weights, run),
         unit,
         Math.addExact(constant, low),
         Math.addExact(constant, high));
@@ -192,7 +193,7 @@ public final class EventWeightsBuilder {
     amounts = LongArrays.trim(amounts, count);
   }
 
-  private static long gcd(long a, long b) {
+  static long gcd(long a, long b) {
     return b == 0 ? Math.absExact(a) : gcd(b, a % b);
   }
 }

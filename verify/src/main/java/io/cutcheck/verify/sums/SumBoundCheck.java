@@ -106,7 +106,8 @@ public final class SumBoundCheck {
     if (slice == null) {
       slice = new ConjunctSlice(term, meter);
     }
-    var ceiling = new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), meter);
+    var ceiling =
+        new SumCeiling(sum, slice, new ArcCheck(cuts, slice, meter), forms.ceilings, meter);
     if (cuts.isWhole() && bound.windows().isEmpty()) {
       long most =
           ceiling.over(

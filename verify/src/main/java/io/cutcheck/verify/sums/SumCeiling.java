@@ -12,7 +12,6 @@ import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.TermBuilder;
-import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,9 +29,12 @@ final class SumCeiling {
   private final GroundTerm sum;
   private final ConjunctSlice slice;
   private final ArcCheck arcs;
+  private final RunningCeilings running;
   private final Meter meter;
 
-  SumCeiling(GroundTerm sum, ConjunctSlice slice, ArcCheck arcs, Meter meter) {
+  SumCeiling(
+      GroundTerm sum, ConjunctSlice slice, ArcCheck arcs, RunningCeilings running, Meter meter) {
+    this.running = running;
     this.sum = sum;
     this.slice = slice;
     this.arcs = arcs;
@@ -41,7 +43,7 @@ final class SumCeiling {
 
   /** A bound on the sum. Flows are moved only where it is above {@code enough} without them. */
   long over(ChainWindows windows, List<SumBound.Window> flows, long enough, Run run) {
-    long[] ceilings = new WindowBounds(run, windows, meter).bound(guarded(run), true);
+    long[] ceilings = running.of(guarded(run), windows);
     BitSet occupied = windows.occupied();
     for (SumBound.Window window : flows) {
       int first = occupied.nextSetBit(Math.max(0, window.firstTick()));

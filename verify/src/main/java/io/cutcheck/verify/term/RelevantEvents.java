@@ -77,21 +77,37 @@ public final class RelevantEvents {
       }
       case Traffic traffic -> {
         meter.charge(10L * traffic.messages().length);
-        for (int message : traffic.messages()) {
-          addIfOpen(run.send(message));
-          addIfOpen(run.receive(message));
-        }
+        addOpenEnds(traffic.messages(), true);
+        addOpenEnds(traffic.messages(), false);
       }
+
       default -> term.operands().forEach(this::visit);
     }
   }
 
-  private void addIfOpen(int event) {
-    int process = event == Run.LOST ? 0 : run.processOf(event);
-    int state = event - run.first(process) + 1;
-    if (state > cuts.lower()[process] && state <= cuts.upper()[process]) {
-      events.add(event);
-      mentions.addTo(process, 1);
+  /**
+   * Neighbouring messages tend to have one sender or one receiver, which is then looked up once.
+   */
+  private void addOpenEnds(int[] messages, boolean areSends) {
+
+    int last = 0;
+    int count = 0;
+    for (int message : messages) {
+      int event = areSends ? run.send(message) : run.receive(message);
+      int process = areSends ? run.processOf(event) : run.destination(message);
+      int state = event - run.first(process) + 1;
+      if (state > cuts.lower()[process] && state <= cuts.upper()[process]) {
+        events.add(event);
+        if (process != last && count > 0) {
+          mentions.addTo(last, count);
+          count = 0;
+        }
+        last = process;
+        count++;
+      }
+    }
+    if (count > 0) {
+      mentions.addTo(last, count);
     }
   }
 }

@@ -34,8 +34,8 @@ public final class Restriction extends TermRewriter {
   /**
    * For any set of cuts.
    *
-   * @param ascending remembers by identity whether the values of a long local ascend. Its bounds
-   *     are then at its ends
+   * @param ascending remembers by identity whether the values of a long local only rise, or only
+   *     fall. Its bounds are then at its ends
    */
   public static GroundTerm of(
       GroundTerm term,
@@ -75,17 +75,27 @@ public final class Restriction extends TermRewriter {
     long[] values = local.values();
     if (last - first > MANY_PIECES
         && ascending != null
-        && ascending.computeIfAbsent(values, this::ascends)) {
+        && ascending.computeIfAbsent(values, this::isMonotone)) {
       return new Local(
-          local.process(), local.states(), values, first, last, values[first], values[last]);
+          local.process(),
+          local.states(),
+          values,
+          first,
+          last,
+          Math.min(values[first], values[last]),
+          Math.max(values[first], values[last]));
     }
+
     meter.charge((last - first) / 4);
     return Local.of(local.process(), local.states(), local.values(), first, last);
   }
 
-  private boolean ascends(long[] values) {
+  private boolean isMonotone(long[] values) {
     meter.charge(values.length / 4);
-    return IntStream.range(1, values.length).allMatch(it -> values[it - 1] < values[it]);
+    int direction = Long.compare(values[0], values[1]);
+    return direction != 0
+        && IntStream.range(1, values.length)
+            .allMatch(it -> Long.compare(values[it - 1], values[it]) == direction);
   }
 
   /** From this piece on, the last that all the cuts have reached, or else that some have. */

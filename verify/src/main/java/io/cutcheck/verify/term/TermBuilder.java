@@ -55,13 +55,21 @@ public final class TermBuilder extends ArithmeticBuilder {
     }
     // A local goes straight to its place, since loops add their conjuncts one by one.
     Local local = (Local) (b instanceof Local ? b : a);
-    List<GroundTerm> all = new ArrayList<>((local == b ? a : b).conjuncts());
+    List<GroundTerm> others = (local == b ? a : b).conjuncts();
     int place = 0;
-    while (place < all.size() && process(all.get(place)) < local.process()) {
+    while (place < others.size() && process(others.get(place)) < local.process()) {
       place++;
     }
-    boolean merges = place < all.size() && process(all.get(place)) == local.process();
-    all.add(place, merges ? combine(Basic.MIN, all.remove(place), local) : local);
+    boolean merges = place < others.size() && process(others.get(place)) == local.process();
+    List<GroundTerm> all = new ArrayList<>(others.size() + 1);
+    for (int at = 0; at <= others.size(); at++) {
+      if (at == place) {
+        all.add(merges ? combine(Basic.MIN, others.get(at++), local) : local);
+      }
+      if (at < others.size()) {
+        all.add(others.get(at));
+      }
+    }
     return extreme(false, all);
   }
 
@@ -230,8 +238,11 @@ public final class TermBuilder extends ArithmeticBuilder {
   }
 
   private static List<GroundTerm> map(List<GroundTerm> operands, UnaryOperator<GroundTerm> change) {
-    List<GroundTerm> changed = new ArrayList<>(operands);
-    changed.replaceAll(change);
+    List<GroundTerm> changed = new ArrayList<>(operands.size());
+    for (int at = 0; at < operands.size(); at++) {
+      changed.add(change.apply(operands.get(at)));
+    }
+
     return changed;
   }
 

@@ -191,20 +191,28 @@ public final class WindowBounds {
    */
   private long[] boundOfLinear(List<Part> parts, boolean above) {
     long[] changes = new long[size + 1];
-    for (Part part : parts) {
-      boolean greatest = above == part.factor() > 0;
-      if (part.term() instanceof Local local && isMonotone(local)) {
-        addMonotone(local, part.factor(), greatest, changes);
-      } else if (part.term() instanceof Local local) {
-        add(local, part.factor(), greatest ? 0 : -1, changes);
-      } else {
-        add((Traffic) part.term(), part.factor(), greatest, changes);
-      }
-    }
+    parts.forEach(part -> addChanges(part, above, 1, changes));
+
     for (int window = 1; window < size; window++) {
       changes[window] += changes[window - 1];
     }
     return changes;
+  }
+
+  /**
+   * Adds by how much the bound on a linear part changes at each window; or with a {@code sign} of
+   * -1 takes that away. The array has one more place than there are windows.
+   */
+  public void addChanges(Part part, boolean above, int sign, long[] changes) {
+    boolean greatest = above == part.factor() > 0;
+    long factor = sign * part.factor();
+    if (part.term() instanceof Local local && isMonotone(local)) {
+      addMonotone(local, factor, greatest, changes);
+    } else if (part.term() instanceof Local local) {
+      add(local, factor, greatest ? 0 : -1, changes);
+    } else {
+      add((Traffic) part.term(), factor, greatest, changes);
+    }
   }
 
   private static boolean isMonotone(Local local) {
@@ -267,26 +275,36 @@ public final class WindowBounds {
 
   /** A message may be in flight in one stretch of windows, and surely is in a shorter one. */
   private void add(Traffic traffic, long factor, boolean greatest, long[] changes) {
+    meter.charge(6L * traffic.messages().length);
+    if (traffic.max() > 0) {
+      addThoseOfSign(1, traffic, factor, greatest, changes);
+    }
+    if (traffic.min() < 0) {
+      addThoseOfSign(-1, traffic, factor, !greatest, changes);
+    }
+  }
+
+  private void addThoseOfSign(int sign, Traffic traffic, long factor, boolean may, long[] changes) {
     int[] messages = traffic.messages();
     long[] weights = traffic.weights();
-    meter.charge(6L * messages.length);
-    int[] from = new int[Math.min(messages.length, BATCH)];
-    int[] to = new int[from.length];
-    // In short loops of their own, the cache misses overlap.
+    int[] places = new int[Math.min(messages.length, BATCH)];
+    int[] from = new int[places.length];
+    int[] to = new int[places.length];
     for (int start = 0; start < messages.length; start += BATCH) {
-      int count = Math.min(BATCH, messages.length - start);
-      for (int i = 0; i < count; i++) {
-        from[i] = run.send(messages[start + i]);
-        to[i] = run.receive(messages[start + i]);
+      int count = 0;
+      for (int at = start, end = Math.min(messages.length, start + BATCH); at < end; at++) {
+        places[count] = at;
+        from[count] = run.send(messages[at]);
+        to[count] = Math.max(0, run.receive(messages[at]));
+        count += Long.signum(weights[at]) == sign ? 1 : 0;
       }
+      windows.firstWith(run, from, count, may);
+      windows.firstWith(run, to, count, !may);
       for (int i = 0; i < count; i++) {
-        from[i] = windows.firstWith(run, from[i], weights[start + i] > 0 == greatest);
-      }
-      for (int i = 0; i < count; i++) {
-        long weight = weights[start + i];
-        int end = to[i] == Run.LOST ? size : windows.firstWith(run, to[i], weight > 0 != greatest);
-        changes[from[i]] += factor * weight;
-        changes[Math.max(from[i], end)] -= factor * weight;
+        long amount = factor * weights[places[i]];
+        boolean isLost = run.receive(messages[places[i]]) == Run.LOST;
+        changes[from[i]] += amount;
+        changes[isLost ? size : Math.max(from[i], to[i])] -= amount;
       }
     }
   }

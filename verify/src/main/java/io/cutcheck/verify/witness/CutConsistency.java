@@ -52,16 +52,18 @@ final class CutConsistency {
   private static Optional<String> beyondSkew(Run run, BigDecimal skew, int[] cut) {
     TimestampRanks ranks = run.timestampRanks();
     int inside = 0;
-    int outside = Integer.MAX_VALUE;
+    int beforeOutside = ranks.count();
     for (int process = 0; process < cut.length; process++) {
       int edge = run.first(process) + cut[process];
       for (int event = run.first(process); event < edge; event++) {
         inside = Math.max(inside, ranks.of(event));
       }
       for (int event = edge, end = run.first(process + 1); event < end; event++) {
-        outside = ranks.of(event) == 0 ? outside : Math.min(outside, ranks.of(event));
+        // The rank 0, of an event without a timestamp, wraps around to the greatest.
+        beforeOutside = Math.min(beforeOutside, ranks.of(event) - 1 & Integer.MAX_VALUE);
       }
     }
+    int outside = beforeOutside + 1;
     return isEarlierByMore(run, outside, inside, skew)
         ? Optional.of(
             "the witness is not consistent: it has an event at ts %s without one at %s, which is earlier by more than the skew"

@@ -8,6 +8,7 @@ import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -60,7 +61,7 @@ final class DomainScan {
       case Domain.EventStates _ -> anyProcess(process -> anyState(1, stateAtCut(process), test));
       case Domain.StateHistory _ -> anyState(0, source.value(), test);
       case Domain.MessageSet it -> anyProcess(process -> anyMessage(process, it.stage(), test));
-      case Domain.PresentKeys _ -> map != null && keysIn(source.value()).anyMatch(test::test);
+      case Domain.PresentKeys _ -> map != null && anyKey(source.value(), test);
       case Domain.AllKeys it ->
           run.map(it.map()).stream()
               .anyMatch(all -> IntStream.range(0, all.keyCount()).anyMatch(test::test));
@@ -122,12 +123,16 @@ final class DomainScan {
   }
 
   /** Replays the process's changes: from where the last call stopped if it can, else afresh. */
-  private IntStream keysIn(long state) {
+  private boolean anyKey(long state, LongPredicate test) {
     int end = PackedState.endOfChanges(state, map);
     if (replayedProcess != PackedState.process(state) || replayedEnd > end) {
+      boolean isFirstVisit = replayedProcess != PackedState.process(state);
       replayedProcess = PackedState.process(state);
       replayedEnd = map.first(replayedProcess);
       present.clear();
+      if (isFirstVisit && end - replayedEnd > map.keyCount() / Long.SIZE) {
+        return anyKeyLeftBy(replayedEnd, end, test);
+      }
     }
     meter.charge(2L * (end - replayedEnd));
     for (; replayedEnd < end; replayedEnd++) {
@@ -137,6 +142,29 @@ final class DomainScan {
         present.add(map.key(replayedEnd));
       }
     }
-    return present.intStream();
+    return present.intStream().anyMatch(test::test);
+  }
+
+  /** The same keys in the same order, by bits in place of hashing. */
+  private boolean anyKeyLeftBy(int start, int end, LongPredicate test) {
+    meter.charge(2L * (end - start));
+    long[] bits = new long[map.keyCount() / Long.SIZE + 1];
+    int[] added = new int[end - start];
+    int count = 0;
+    for (int change = start; change < end; change++) {
+      int key = map.key(change);
+      int flips = (int) (bits[key >> 6] >>> key) & 1 ^ map.presence(change);
+      bits[key >> 6] ^= (long) flips << key;
+      added[count] = key;
+      count += flips & map.presence(change);
+    }
+    int first = count;
+    for (int at = count - 1; at >= 0; at--) {
+      int key = added[at];
+      added[first - 1] = key;
+      first -= (int) (bits[key >> 6] >>> key) & 1;
+      bits[key >> 6] &= ~(1L << key);
+    }
+    return Arrays.stream(added, first, count).anyMatch(test::test);
   }
 }

@@ -1,0 +1,58 @@
+package io.cutcheck.verify.sums;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.Windows;
+import io.cutcheck.verify.run.Run;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Part;
+import io.cutcheck.verify.term.WindowBounds;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Bounds one sum of locals after another from above, in each of some windows. A sum's bound is that
+ * of its parts, and the cases of a proof differ in few parts. So it keeps the last sum, and only
+ * puts in and takes out what differs. For one question.
+ */
+final class RunningCeilings {
+  private final Run run;
+  private final Meter meter;
+
+  // Of the last sum. The windows are null while the others may not agree with each other.
+  private Windows windows;
+  private Set<Part> parts;
+  private long[] changes;
+
+  RunningCeilings(Run run, Meter meter) {
+    this.run = run;
+    this.meter = meter;
+  }
+
+  /** A new array, by window. */
+  long[] of(GroundTerm sum, Windows wanted) {
+    Set<Part> next = new LinkedHashSet<>(Inequality.partsOf(sum));
+    meter.charge(wanted.size() + 10L * next.size());
+    if (wanted != windows || 2 * next.stream().filter(parts::contains).count() <= parts.size()) {
+      parts = Set.of();
+      changes = new long[wanted.size() + 1];
+    }
+    windows = null;
+    var bounds = new WindowBounds(run, wanted, meter);
+    parts.stream()
+        .filter(it -> !next.contains(it))
+        .forEach(it -> bounds.addChanges(it, true, -1, changes));
+    next.stream()
+        .filter(it -> !parts.contains(it))
+        .forEach(it -> bounds.addChanges(it, true, 1, changes));
+    parts = next;
+    windows = wanted;
+
+    // The totals fit 64 bits, as the sum's own bounds do, so any wrapping on the way cancels.
+    long[] ceilings = new long[wanted.size()];
+    long total = Inequality.constantOf(sum);
+    for (int window = 0; window < ceilings.length; window++) {
+      ceilings[window] = total += changes[window];
+    }
+    return ceilings;
+  }
+}
