@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Query;
+import io.cutcheck.verify.witness.ComplementCount;
 import io.cutcheck.verify.witness.CutEvaluator;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import io.cutcheck.verify.witness.ExtremeOfFlags;
@@ -55,6 +56,10 @@ final class AggregateSummary {
     } else if (fold == Fold.ANY || fold == Fold.ALL) {
       evaluator.forEachMemberWith(fold == Fold.ANY, aggregate, around, this::add);
       settled = !top.isEmpty();
+    } else if (domain == null
+        && ComplementCount.asCount(aggregate).orElse(null) instanceof Expr.Aggregate count) {
+      addTuples(count);
+      return;
     } else if (fold == Fold.COUNT) {
       evaluator.forEachMemberWith(true, aggregate, around, this::add);
     }
@@ -62,6 +67,24 @@ final class AggregateSummary {
     if (fold == Fold.ALL ? !settled && domain != null : fold != Fold.ANY && fold != Fold.COUNT) {
       evaluator.forEachMember(aggregate, around, this::add);
     }
+  }
+
+  /** The tuples of a join can be counted far more quickly than they can be listed. */
+  private void addTuples(Expr.Aggregate count) {
+    evaluator.forEachMemberWith(
+        true, count, around, (names, value) -> add(names, value) && nonZero <= MOST_SHOWN);
+    if (nonZero > MOST_SHOWN) {
+      selected = nonZero = total = evaluator.value(count, around);
+    }
+    if (fold == Fold.SUM) {
+      selected = memberCount();
+    }
+  }
+
+  private long memberCount() {
+    Expr always = new Expr.BooleanLiteral(true, aggregate.span());
+    return evaluator.value(
+        new Expr.Aggregate(Fold.COUNT, always, aggregate.clauses(), aggregate.span()), around);
   }
 
   private boolean add(Supplier<List<BoundMember>> names, long value) {
@@ -125,11 +148,7 @@ final class AggregateSummary {
   String sentence(Query query, boolean withLargest) {
     String subject = query.quote(aggregate.span());
     if (!settled && domain != null && (fold == Fold.ANY || fold == Fold.COUNT && !namesMembers())) {
-      Expr always = new Expr.BooleanLiteral(true, aggregate.span());
-      selected =
-          evaluator.value(
-              new Expr.Aggregate(Fold.COUNT, always, aggregate.clauses(), aggregate.span()),
-              around);
+      selected = memberCount();
     }
     return subject + " is " + (selected == 0 ? overNothing() : overSomething(withLargest)) + ".";
   }

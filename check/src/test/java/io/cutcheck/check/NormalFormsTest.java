@@ -46,7 +46,7 @@ class NormalFormsTest {
         .forEach(seed -> compare(RandomRuns.withHistory(seed, 3, 10), List.of(query)));
   }
 
-  private static void compare(RandomRun logs, List<String> queries) {
+  static void compare(RandomRun logs, List<String> queries) {
     Trace trace = logs.trace();
     BruteForce truth = new BruteForce(trace);
     Checker checker = new Checker(trace);

@@ -11,6 +11,7 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.QueryClass;
+import io.cutcheck.testkit.QuietQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -50,7 +51,7 @@ class RuleCoverageTest {
     BruteForce truth = new BruteForce(trace);
     Checker checker = new Checker(trace);
     RandomQueries random = new RandomQueries(seed);
-    List<String> queries = new ArrayList<>();
+    List<String> queries = new ArrayList<>(QuietQueries.all());
     Arrays.stream(QueryClass.values()).map(random::next).forEach(queries::add);
     IntStream.range(0, THRESHOLDS).mapToObj(ThresholdQueries::at).forEach(queries::addAll);
     for (String query : queries) {

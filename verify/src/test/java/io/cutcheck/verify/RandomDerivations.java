@@ -54,7 +54,7 @@ final class RandomDerivations {
   private Derivation next(int depth) {
     int[] chain = chain();
     int process = random.nextInt(run.processes());
-    return switch (random.nextInt(depth == 0 ? 4 : 15)) {
+    return switch (random.nextInt(depth == 0 ? 4 : 17)) {
       case 0 -> Derivation.BOUNDS;
       case 1 -> new Derivation.Induction(Derivation.BOUNDS);
       case 2 -> new Derivation.TimeSplit(chain, several(chain.length + 1, () -> Derivation.BOUNDS));
@@ -71,6 +71,7 @@ final class RandomDerivations {
         yield new Derivation.StateSplit(process, starts, cases, several(2, () -> next(depth - 1)));
       }
       case 14 -> new Derivation.Boxes(next(depth - 1));
+      case 15, 16 -> new Derivation.Lockstep(next(depth - 1));
       case 12 -> new Derivation.Factoring(next(depth - 1));
       default ->
           new Derivation.Cases(

@@ -10,11 +10,13 @@ import io.cutcheck.query.Lists;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.MapVariable;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,6 @@ import java.util.stream.IntStream;
  */
 final class KeyLoop extends AggregateLoop {
   private static final int WORK_PER_KEY = 40;
-  private static final int WORDS_PER_BUCKET = 8;
   private static final int FEW_KEYS = 8;
 
   /** Sorting one change takes as long as passing so many keys in a bit set. */
@@ -38,13 +39,21 @@ final class KeyLoop extends AggregateLoop {
   private final int[] block = new int[EntryFinder.BLOCK];
   private final long sign;
 
-  /** The sides of a required equality such as {@code r // 1000 == k}; null if there is none. */
+  /**
+   * The sides of a required equality such as {@code r // 1000 == k} or {@code p.owner[r] == t};
+   * null if there is none.
+   */
   private final Supplier<Term> bucketOfKey;
 
   private final Supplier<Term> wantedBucket;
 
-  /** By process, or -1 for all keys: the keys by their value of {@link #bucketOfKey}. */
-  private final Int2ObjectMap<Grouping> buckets = new Int2ObjectOpenHashMap<>(0);
+  /** The process whose entry that side reads; null if it reads only the key. */
+  private final Supplier<BoundState> owner;
+
+  /**
+   * By the processes of the source and the owner: the keys by their values of {@link #bucketOfKey}.
+   */
+  private final Map<IntList, MembersByValue> buckets = new HashMap<>();
 
   /** The run has the map. */
   KeyLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, long sign) {
@@ -58,7 +67,12 @@ final class KeyLoop extends AggregateLoop {
     RequiredEquality lookup =
         RequiredEquality.forLookup(
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
+            .or(() -> RequiredEquality.byValue(aggregate, this::isEntryAtCut))
             .orElse(null);
+    this.owner =
+        lookup != null && lookup.side() instanceof Expr.MapEntry it
+            ? translator.reads.state(it.map().state())
+            : null;
     this.bucketOfKey = lookup == null ? null : translator.operand(lookup.side(), lookup.other());
     this.wantedBucket = lookup == null ? null : translator.operand(lookup.other(), lookup.side());
   }
@@ -66,11 +80,11 @@ final class KeyLoop extends AggregateLoop {
   @Override
   void addMembers(Accumulator result) {
     BoundState state = source == null ? null : source.get();
-    int[] keys = candidates(state);
     formulas
         .terms()
         .forgettingSmallResults(
             () -> {
+              int[] keys = candidates(state);
               for (int at = 0; at < keys.length && !result.isSettled(); at++) {
                 if (at % EntryFinder.BLOCK == 0 && keys.length - at > FEW_KEYS) {
                   fetch(keys, at, state == null ? 0 : state.process());
@@ -84,22 +98,30 @@ final class KeyLoop extends AggregateLoop {
     if (bucketOfKey == null || !(wantedBucket.get() instanceof Term.Constant(long wanted))) {
       return keysOf(state);
     }
+    IntFunction<Term> bucket =
+        key -> {
+          slot.bind(key);
+          return bucketOfKey.get();
+        };
     return buckets
-        .computeIfAbsent(state == null ? -1 : state.process(), _ -> byBucket(keysOf(state)))
-        .membersWith(wanted);
+        .computeIfAbsent(
+            IntList.of(
+                state == null ? -1 : state.process(), owner == null ? -1 : owner.get().process()),
+            _ -> new MembersByValue(keysOf(state), bucket, formulas))
+        .with(wanted);
   }
 
-  private Grouping byBucket(int[] keys) {
-    formulas.meter().charge((long) WORK_PER_KEY * keys.length);
-    Grouping index =
-        new Grouping(
-            keys,
-            at -> {
-              slot.bind(keys[at]);
-              return ((Term.Constant) bucketOfKey.get()).value();
-            });
-    formulas.memory().keep(keys.length + (long) WORDS_PER_BUCKET * index.groups());
-    return index;
+  /**
+   * Whether it reads this key, in the state at the cut whose keys these are or, for all keys, in
+   * any.
+   */
+  private boolean isEntryAtCut(Expr side) {
+    return side
+            instanceof
+            Expr.MapEntry(Expr.MapRef(Expr.StateRef.Bound state, _, _), Expr.KeyName key, _)
+        && key.name().equals(slot.name)
+        && translator.scope.find(state.name()).isCurrentState()
+        && slot.domain.source().orElse(state).equals(state);
   }
 
   private int[] keysOf(BoundState state) {

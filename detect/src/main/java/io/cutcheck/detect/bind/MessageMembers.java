@@ -4,6 +4,8 @@ import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.BitmapIndex;
 import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.query.Expr;
+import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Messages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -58,7 +61,8 @@ final class MessageMembers {
     return new Demand(
         attributeOf(equality.side()),
         translator.operand(equality.other(), equality.side()),
-        equality.other() instanceof Expr.StringLiteral
+        equality.other() instanceof Expr.NameOf(Expr.StateRef.Named _, _)
+            || equality.other() instanceof Expr.StringLiteral
             || equality.other() instanceof Expr.IntegerLiteral);
   }
 
@@ -129,9 +133,23 @@ final class MessageMembers {
         });
   }
 
-  /** By a bitmap, if the run has one for any of the literals; otherwise all messages. */
+  /**
+   * By their sender, or a bitmap if the run has one for any of the literals; otherwise all
+   * messages.
+   */
   private int[] carriersOfOne(List<Literal> literals) {
+    MessageAttribute sender =
+        translator.values.attribute(
+            new Expr.EnvelopeOf(slot.name, Expr.Envelope.SRC, slot.domain.span()));
     for (Literal literal : literals) {
+      if (literal.attribute == sender && literal.value >= 0) {
+        Events events = translator.trace.events();
+        Messages all = translator.trace.messages();
+        return IntStream.range(
+                all.firstSent(events.first((int) literal.value)),
+                all.firstSent(events.first((int) literal.value + 1)))
+            .toArray();
+      }
       if (literal.value != 0
           && literal.attribute.field() != null
           && translator.values.indexes.indexOf(literal.attribute.field()).orElse(null)

@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Writes out an aggregate over processes . Where it can, it visits only the one process whose name
- * is asked for, or the {@link KeyHolders}.
+ * is asked for, those whose variable ever has the value that is asked for, or the {@link
+ * KeyHolders}.
  */
 final class ProcessLoop extends AggregateLoop {
   private static final int WORK_PER_MEMBER = 20;
@@ -19,7 +20,13 @@ final class ProcessLoop extends AggregateLoop {
   /** The name that a member must have; null if none is required. */
   private final Supplier<Term> requiredName;
 
+  /** The sides of a required equality such as {@code p.lock == k}; null if there is none. */
+  private final Supplier<Term> ownValue;
+
+  private final Supplier<Term> wantedValue;
+
   private final KeyHolders holders;
+  private MembersByValue byValue;
 
   ProcessLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, Glob glob, long sign) {
     super(translator, aggregate, sign);
@@ -33,6 +40,13 @@ final class ProcessLoop extends AggregateLoop {
                 side -> side instanceof Expr.NameOf && FreeNames.mention(side, slot.name))
             .map(equality -> translator.operand(equality.other(), equality.side()))
             .orElse(null);
+    RequiredEquality lookup =
+        RequiredEquality.byValue(
+                aggregate,
+                side -> side instanceof Expr.VariableOf && FreeNames.mention(side, slot.name))
+            .orElse(null);
+    this.ownValue = lookup == null ? null : translator.term(lookup.side());
+    this.wantedValue = lookup == null ? null : translator.operand(lookup.other(), lookup.side());
   }
 
   @Override
@@ -43,6 +57,12 @@ final class ProcessLoop extends AggregateLoop {
       return;
     }
     int[] few = holders.find().orElse(processes);
+    if (few == processes
+        && wantedValue != null
+        && wantedValue.get() instanceof Term.Constant(long wanted)) {
+      visit(everWith(wanted), result);
+      return;
+    }
     visit(few, result);
     if (few.length == processes.length || result.isSettled()) {
       return;
@@ -57,6 +77,20 @@ final class ProcessLoop extends AggregateLoop {
       result.addAsItIs(
           new Term.Option(others.guard(), formulas.terms().times(times, others.value())));
     }
+  }
+
+  private int[] everWith(long value) {
+    if (byValue == null) {
+      byValue =
+          new MembersByValue(
+              processes,
+              process -> {
+                slot.bind(BoundState.current(process), process);
+                return ownValue.get();
+              },
+              formulas);
+    }
+    return byValue.with(value);
   }
 
   private void visit(int[] candidates, Accumulator result) {

@@ -45,6 +45,15 @@ record RequiredEquality(Expr side, Expr other) {
         .findFirst();
   }
 
+  /** The same, with a value that changes with the outer names, so that an index is used again. */
+  static Optional<RequiredEquality> byValue(Expr.Aggregate aggregate, Predicate<Expr> usableSide) {
+    return demandedBy(aggregate, usableSide).stream()
+        .filter(choices -> choices.size() == 1)
+        .map(List::getFirst)
+        .filter(it -> FreeNames.uses(it.other).findAny().isPresent())
+        .findFirst();
+  }
+
   private static Stream<RequiredEquality> bothWays(Expr condition) {
     return condition instanceof Expr.Comparison(Relation relation, Expr left, Expr right, _)
             && relation == Relation.EQUAL

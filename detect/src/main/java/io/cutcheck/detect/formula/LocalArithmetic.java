@@ -18,6 +18,9 @@ final class LocalArithmetic {
   /** The most steps that a result is worked out from, if it may be forgotten. */
   private static final int SMALL = 16;
 
+  /** A function that is tested for more values than this gets an index. */
+  private static final int FEW_VALUES = 8;
+
   private record Key(Operation operation, StepFunction left, StepFunction right, long constant) {
     // Written out because the generated ones are slow until the compiler has warmed up.
     @Override
@@ -38,6 +41,8 @@ final class LocalArithmetic {
 
   private final Map<Key, Term> results = new HashMap<>();
   private final StepFunction.Builder builder = new StepFunction.Builder();
+  private final Map<StepFunction, Integer> valuesAsked = new HashMap<>();
+  private final Map<StepFunction, StepsByValue> indexes = new HashMap<>();
   private final MemoryLimit memory;
 
   private final Meter meter;
@@ -80,6 +85,14 @@ final class LocalArithmetic {
             || isThreshold(operation, steps, right))) {
       return TermFactory.of(combine(operation, steps, right));
     }
+    if (operation == Operation.EQUAL
+        && steps.size() > SMALL
+        && !steps.neverFalls()
+        && right instanceof Term.Constant(long value)
+        && !results.containsKey(new Key(operation, steps, null, value))
+        && valuesAsked.merge(steps, 1, Integer::sum) > FEW_VALUES) {
+      return lookUp(steps, value);
+    }
     Key key =
         right instanceof Term.Constant(long value)
             ? new Key(operation, steps, null, value)
@@ -92,6 +105,24 @@ final class LocalArithmetic {
       results.put(key, result);
     }
     return result;
+  }
+
+  private Term lookUp(StepFunction steps, long value) {
+    StepsByValue index =
+        indexes.computeIfAbsent(
+            steps,
+            _ -> {
+              meter.charge((long) FEW_VALUES * steps.size());
+              memory.keep(2L * steps.size());
+              return new StepsByValue(steps);
+            });
+    StepFunction equal = index.equalTo(value, builder);
+    meter.charge(SMALL + equal.size());
+    if (equal.size() > 1) {
+      memory.keep(24 + equal.size());
+      results.put(new Key(Operation.EQUAL, steps, null, value), equal);
+    }
+    return TermFactory.of(equal);
   }
 
   private StepFunction combine(Operation operation, StepFunction left, Term right) {

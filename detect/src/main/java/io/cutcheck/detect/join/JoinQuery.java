@@ -66,6 +66,21 @@ public final class JoinQuery {
                     && it.conditions().stream().anyMatch(Scalars::hasAggregate));
   }
 
+  /**
+   * Whether it needs to know that messages are not in flight, for which it splits at both their
+   * ends.
+   */
+  public boolean asksForNoneInFlight() {
+    return Lists.any(
+        alternatives,
+        query ->
+            query.contains(
+                part ->
+                    part instanceof Scalar.Reduce it
+                        && Lists.any(
+                            it.names(), name -> name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE)));
+  }
+
   /** At most how many cases it has once it is written out. */
   public double mostCases() {
     return alternatives.stream()

@@ -35,6 +35,7 @@ import io.cutcheck.detect.rules.possibly.EliminationRule;
 import io.cutcheck.detect.rules.possibly.ExactSumRule;
 import io.cutcheck.detect.rules.possibly.FactoringRule;
 import io.cutcheck.detect.rules.possibly.FewerConjunctsRule;
+import io.cutcheck.detect.rules.possibly.LockstepRule;
 import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
@@ -107,7 +108,17 @@ public final class RuleTable {
               "induction",
               new LawRule(),
               "finds by how much each event changes a sum, whatever the others have done"),
+          method(
+              PeakGoal.class,
+              "induction",
+              LawRule::forPeak,
+              "finds by how much each event changes a sum, whatever the others have done"),
           method(PeakGoal.class, "sum", new SumPeakRule(), "finds the peak of each sum by a flow"),
+          method(
+              UnnormalisedGoal.class,
+              "lockstep",
+              new LockstepRule(),
+              "compares the values that change together wherever the regular part is true"),
           method(
               UnnormalisedGoal.class,
               "boxes",

@@ -87,6 +87,12 @@ public sealed interface Derivation {
   record Boxes(Derivation rest) implements Derivation {}
 
   /**
+   * The regular conjuncts tie events together. Some disjuncts of the others are false once the
+   * values that change together are read from one process.
+   */
+  record Lockstep(Derivation rest) implements Derivation {}
+
+  /**
    * Some compared sums are replaced by their linear forms: by induction over the events, each event
    * changes such a sum by one amount, whatever the other processes have done. For a conservation
    * law all amounts are 0. The rest may also be a step for every schedule.

@@ -21,5 +21,10 @@ public record JoinPlan(List<List<Name>> loops, List<int[]> groups) {
     public Name {
       text = text == null ? null : Renaming.asWritten(text);
     }
+
+    /** The name of the second member, where a count asks for two. */
+    public Name second() {
+      return new Name(text + "'", domain);
+    }
   }
 }

@@ -11,14 +11,16 @@ import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.limits.CheckerLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
 /**
  * Rewrites a condition as an {@code or} of blocks, each "some binding of these names meets these
  * conjuncts". It pulls quantifiers out, and distributes an {@code or} whose operands lead to
  * different joins. What it leaves stays whole, as a conjunct.
  */
-public record BlockExpander(Meter meter) {
+public record BlockExpander(IntSupplier newNumber, Meter meter) {
   /** How many minima and maxima may be pulled out of one comparison. */
   private static final int MOST_EXTREMES = 2;
 
@@ -57,6 +59,12 @@ public record BlockExpander(Meter meter) {
       List<Block> blocks = Lists.flatMap(operands, it -> expand(it, extremes));
       return Lists.any(blocks, BlockExpander::isJoin) ? blocks : List.of(Block.of(condition));
     }
+    if ((operator == Operator.LESS || operator == Operator.AT_MOST)
+        && operands.getFirst().equals(new Constant(operator == Operator.LESS ? 1 : 2))
+        && operands.getLast() instanceof Aggregate count
+        && countsByValue(count)) {
+      return of(twoOf(count.members()));
+    }
     if (extremes > 0 && (operator == Operator.LESS || operator == Operator.AT_MOST)) {
       Optional<Aggregate> extreme =
           helpfulExtreme(operands.getLast(), true)
@@ -78,6 +86,44 @@ public record BlockExpander(Meter meter) {
       }
     }
     return List.of(Block.of(condition));
+  }
+
+  /** Whether it counts the processes whose variable equals an outer value. */
+  private static boolean countsByValue(Aggregate count) {
+    List<Name> names = count.members().names();
+    return count.fold() == Fold.SUM
+        && count.value().equals(Constant.TRUE)
+        && names.size() == 1
+        && names.getFirst() instanceof Name.States name
+        && name.isCurrent()
+        && Lists.none(count.members().conjuncts(), JoinFormula::hasAggregate)
+        && !linkedValues(count.members()).isEmpty();
+  }
+
+  /** The variables of the block's one name that must equal something that does not read it. */
+  private static List<JoinFormula> linkedValues(Block members) {
+    Name name = members.names().getFirst();
+    return members.conjuncts().stream()
+        .filter(it -> it instanceof Operation link && link.operator() == Operator.EQUAL)
+        .filter(link -> Lists.any(link.operands(), side -> !side.names().contains(name)))
+        .flatMap(link -> link.operands().stream())
+        .filter(it -> it instanceof Read read && !read.isEntry() && it.names().contains(name))
+        .toList();
+  }
+
+  /** Two different members of a block with one name, of processes. */
+  private Block twoOf(Block members) {
+    var one = (Name.States) members.names().getFirst();
+    Name other =
+        new Name.States(newNumber.getAsInt(), one.written().second(), one.tense(), one.processes());
+    var renaming = new NameMatch(Map.of(one, other));
+    List<JoinFormula> more = new ArrayList<>(renaming.in(members.conjuncts()));
+    linkedValues(members)
+        .forEach(it -> more.add(JoinFormula.of(Operator.EQUAL, it, renaming.in(it))));
+    more.add(
+        JoinFormula.compare(
+            Operator.NOT_EQUAL, JoinFormula.Axis.PROCESS, StatePath.of(one), StatePath.of(other)));
+    return members.and(new Block(List.of(other), more));
   }
 
   /** Whether the block has names of its own, or a conjunct by which a table can be hashed. */

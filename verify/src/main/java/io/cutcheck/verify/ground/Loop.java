@@ -59,6 +59,9 @@ final class Loop {
     joiningTests = grounding.compileAll(joining, scope);
     lookup = new MemberLookup(grounding, this, scope);
     joining.forEach(lookup::addConjunct);
+    if (scope.size() > 1) {
+      aggregate.members().conjuncts().forEach(lookup::addKeysWithValue);
+    }
     if (isInnermost) {
       lookup.addValue(aggregate, joining.isEmpty());
     }

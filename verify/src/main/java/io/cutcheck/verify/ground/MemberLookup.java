@@ -11,6 +11,7 @@ import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -90,7 +91,7 @@ final class MemberLookup {
     }
   }
 
-  /** It serves only if each member's side is the same at every cut. */
+  /** It serves only if each member's side is a constant or a local. */
   private void addHashJoin(JoinFormula side, JoinFormula other) {
     if (other.names().contains(loop.name) || !grounding.names.of(side).equals(Set.of(loop.name))) {
       return;
@@ -99,16 +100,69 @@ final class MemberLookup {
     Template otherSide = grounding.compile(other, scope);
     addIndex(
         index -> {
+          // Two values that both change mostly meet at some time.
+          boolean isFixed = otherSide.term() instanceof Constant;
           for (int place = 0; place < loop.members.size(); place++) {
             loop.variable.member = loop.members.getLong(place);
-            if (!(ownSide.term() instanceof Constant it)) {
+            GroundTerm own = ownSide.term();
+            if (isFixed && own instanceof Local it) {
+              file(place, it.values(), it.first(), it.last() + 1, index);
+            } else if (own instanceof Constant it) {
+              index.computeIfAbsent(it.value(), _ -> new IntArrayList(2)).add(place);
+            } else {
               return false;
             }
-            index.computeIfAbsent(it.value(), _ -> new IntArrayList(2)).add(place);
           }
           return true;
         },
         otherSide);
+  }
+
+  /** Files a place under each of a range of values. Places come in ascending order. */
+  private void file(int place, long[] values, int from, int to, Long2ObjectMap<IntList> index) {
+    grounding.meter.charge(6L * (to - from));
+    for (int at = from; at < to; at++) {
+      IntList places = index.computeIfAbsent(values[at], _ -> new IntArrayList(2));
+      if (places.isEmpty() || places.getInt(places.size() - 1) != place) {
+        places.add(place);
+      }
+    }
+  }
+
+  /**
+   * For any conjunct of the aggregate. If an entry at this loop's key must equal an outer value
+   * other than 0, only the keys that have that value somewhere are visited.
+   */
+  void addKeysWithValue(JoinFormula conjunct) {
+    if (!(conjunct instanceof JoinFormula.Operation(Operator operator, List<JoinFormula> sides))
+        || operator != Operator.EQUAL) {
+      return;
+    }
+    for (int side = 0; side < 2; side++) {
+      JoinFormula other = sides.get(1 - side);
+      if (sides.get(side) instanceof Read read
+          && read.isAt(loop.name)
+          && !other.hasAggregate()
+          && !other.names().contains(loop.name)
+          && scope.containsAll(other.names())) {
+        Template key = grounding.compile(read.key(), scope);
+        Template wanted = grounding.compile(other, scope);
+        Supplier<IntList> lookup = indexed(index -> fileKeys(key, read.table(), index), wanted);
+        lookups.add(
+            () -> wanted.term() instanceof Constant it && it.value() != 0 ? lookup.get() : null);
+      }
+    }
+  }
+
+  private boolean fileKeys(Template key, StepTable table, Long2ObjectMap<IntList> index) {
+    for (int place = 0; place < loop.members.size(); place++) {
+      loop.variable.member = loop.members.getLong(place);
+      int number = (int) key.term().min();
+      if (number >= 0) {
+        file(place, table.values, table.firstOfKey[number], table.firstOfKey[number + 1], index);
+      }
+    }
+    return true;
   }
 
   /**
@@ -134,28 +188,39 @@ final class MemberLookup {
         () -> new Constant(LoopVariable.processOf(state.getAsLong())));
   }
 
-  /** The index is filled on first use. {@code wanted} gives the values to look up in it. */
   private void addIndex(Predicate<Long2ObjectMap<IntList>> fill, Template wanted) {
+    lookups.add(indexed(fill, wanted));
+  }
+
+  /** The index is filled on first use. {@code wanted} gives the values to look up in it. */
+  private Supplier<IntList> indexed(Predicate<Long2ObjectMap<IntList>> fill, Template wanted) {
     Long2ObjectMap<IntList> index = new Long2ObjectOpenHashMap<>();
     Boolean[] isUsable = {null};
-    lookups.add(
-        () -> {
-          if (isUsable[0] == null) {
-            grounding.meter.charge(20L * loop.members.size());
-            isUsable[0] = fill.test(index);
-          }
-          GroundTerm value = isUsable[0] ? wanted.term() : null;
-          if (!(value instanceof Local local)) {
-            return value instanceof Constant it
-                ? index.getOrDefault(it.value(), IntList.of())
-                : null;
-          }
-          grounding.meter.charge(4L * local.pieces());
-          IntList found = new IntArrayList();
-          new LongOpenHashSet(local.values(), local.first(), local.pieces())
-              .forEach(each -> found.addAll(index.getOrDefault(each, IntList.of())));
-          return found;
-        });
+    return () -> {
+      if (isUsable[0] == null) {
+        grounding.meter.charge(20L * loop.members.size());
+        isUsable[0] = fill.test(index);
+      }
+      GroundTerm value = isUsable[0] ? wanted.term() : null;
+      if (value instanceof Local local) {
+        return withAnyValueOf(local, index);
+      }
+      return value instanceof Constant it ? index.getOrDefault(it.value(), IntList.of()) : null;
+    };
+  }
+
+  /** Null if it meets more places than there are. */
+  private IntList withAnyValueOf(Local local, Long2ObjectMap<IntList> index) {
+    grounding.meter.charge(4L * local.pieces());
+    IntList found = new IntArrayList();
+    for (long value :
+        new LongOpenHashSet(local.values(), local.first(), local.pieces()).toLongArray()) {
+      found.addAll(index.getOrDefault(value, IntList.of()));
+      if (found.size() > loop.members.size()) {
+        return null;
+      }
+    }
+    return new IntArrayList(new IntLinkedOpenHashSet(found));
   }
 
   /**

@@ -33,7 +33,9 @@ final class AggregateEvaluator extends Evaluator {
     boolean expands =
         aggregate.fold() == Fold.ANY && Lists.none(members.conjuncts(), JoinFormula::hasAggregate);
     this.nests =
-        (expands ? new BlockExpander(context.meter).of(members) : List.of(members))
+        (expands
+                ? new BlockExpander(context::newSlot, context.meter).of(members)
+                : List.of(members))
             .stream()
                 .flatMap(
                     block ->

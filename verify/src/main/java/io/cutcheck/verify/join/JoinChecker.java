@@ -2,6 +2,7 @@ package io.cutcheck.verify.join;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
@@ -16,6 +17,7 @@ import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
 import io.cutcheck.verify.formula.JoinFormula.Operator;
+import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.Projection;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Settles claims about any predicate of the language that fits one run. Given steps enough, every
@@ -83,7 +86,8 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     var order = new Precedence(box.order(), List.of(), meter);
     var formulas = new FormulaBuilder(columns, meter);
     Projection projection = source.apply(formulas);
-    for (Block block : new BlockExpander(meter).of(JoinFormula.any(projection.members()))) {
+    for (Block block :
+        new BlockExpander(formulas::newNumber, meter).of(JoinFormula.any(projection.members()))) {
       var context = new BlockContext(columns, order, order, sizes, formulas::newNumber, meter);
       context.box = box;
       context.fixedMessages = fixesMessages ? projection.members().names() : List.of();
@@ -121,11 +125,12 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
           context.box = BoxRestriction.of(context, block).orElse(null);
           return context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
         };
-    var expander = new BlockExpander(meter);
+    var expander = new BlockExpander(formulas::newNumber, meter);
     for (Block block : expander.of(formulas.of(predicate))) {
       boolean lacksTuples =
-          block.conjuncts().stream()
-              .flatMap(it -> countedTuples(it).stream())
+          Stream.concat(
+                  block.conjuncts().stream().flatMap(it -> countedTuples(it).stream()),
+                  firstPair(block, plan).stream())
               .anyMatch(
                   tuples -> expander.of(tuples).stream().map(join).allMatch(Optional::isEmpty));
       Optional<int[]> cut = lacksTuples ? Optional.empty() : join.apply(block);
@@ -134,6 +139,26 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
       }
     }
     return Optional.empty();
+  }
+
+  /** Of three or more processes, the first two, if an equality links them. They may never meet. */
+  private static Optional<Block> firstPair(Block block, JoinPlan plan) {
+    List<Name> order = BindingOrder.of(block, plan);
+    if (order.size() < 3 || !Lists.all(order, it -> it instanceof Name.States s && s.isCurrent())) {
+      return Optional.empty();
+    }
+    List<Name> pair = order.subList(0, 2);
+    List<JoinFormula> own =
+        Lists.filter(block.conjuncts(), it -> pair.containsAll(it.names()) && !it.hasAggregate());
+    return Optional.of(new Block(pair, own))
+        .filter(
+            _ ->
+                Lists.any(
+                    own,
+                    it ->
+                        it instanceof Operation link
+                            && link.operator() == Operator.EQUAL
+                            && link.names().size() == 2));
   }
 
   /** The tuples of which the conjunct needs some, by their count. One is far easier to look for. */

@@ -72,10 +72,23 @@ public final class GroundChecker {
 
   /** The step {@code induction} is made here, while the compared sums are still whole. */
   private GroundTerm ground(Expr predicate, Derivation first, Meter meter) {
-    boolean byBoxesAlone =
-        first instanceof Derivation.Boxes it && Derivation.BOUNDS.equals(it.rest());
+
     return Grounding.of(
-        predicate, first instanceof Derivation.Induction, byBoxesAlone, order, columns, meter);
+        predicate,
+        first instanceof Derivation.Induction,
+        needsOnlyBounds(first),
+        order,
+        columns,
+        meter);
+  }
+
+  private static boolean needsOnlyBounds(Derivation step) {
+    return switch (step) {
+      case Derivation.Boxes it -> Derivation.BOUNDS.equals(it.rest());
+      case Derivation.Lockstep it ->
+          Derivation.BOUNDS.equals(it.rest()) || needsOnlyBounds(it.rest());
+      default -> false;
+    };
   }
 
   private RefutationReplay refutations(LinearForms forms, Derivation first, Meter meter) {

@@ -76,6 +76,7 @@ final class RefutationReplay {
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.Factoring _,
           Derivation.Boxes _,
+          Derivation.Lockstep _,
           Derivation.DirectMessages _,
           Derivation.TimeSplit _,
           Derivation.SumSplit _,
@@ -106,6 +107,8 @@ final class RefutationReplay {
           replay(it.rest(), open.with(new PairProductRewriter(meter).rewrite(open.term())), facts);
       case Derivation.Boxes it ->
           new BoxesReplay(forms, meter).of(it, open, rest -> replay(it.rest(), rest, facts));
+      case Derivation.Lockstep it ->
+          replay(it.rest(), LockstepCheck.simplified(open, meter), facts);
       case Derivation.TimeSplit it -> timeSplit(it, open, facts);
       case Derivation.SumSplit it -> sumSplit(it, open, facts);
       case Derivation.SumBounds it -> {

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.rules;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
@@ -86,7 +87,26 @@ final class Refuter {
     }
     return splitter
         .byFewDisjuncts(open)
-        .orElseGet(() -> isFalseInSharedWindows(open) ? List.of() : splitter.inTwoOrMore(open));
+        .orElseGet(() -> isFalseInSharedWindows(open) ? List.of() : afterElimination(open));
+  }
+
+  /**
+   * A conjunct may have an inequality for each process. They are tried until elimination fails on
+   * one.
+   */
+  private List<OpenCase> afterElimination(OpenCase open) {
+    boolean closes =
+        open.stage() == Stage.WHOLE
+            && open.term().conjuncts().stream()
+                .map(GroundTerm::disjuncts)
+                .filter(
+                    sums ->
+                        sums.size() > 1
+                            && sums.size() <= open.cuts().run().processes()
+                            && Lists.all(sums, GroundTerm.Threshold.class::isInstance))
+                .limit(CheckerLimits.MOST_DISJUNCTS)
+                .anyMatch(sums -> Lists.all(sums, it -> narrow(open.with(it)).isEmpty()));
+    return closes ? List.of() : splitter.inTwoOrMore(open);
   }
 
   private boolean isFalseInSharedWindows(OpenCase open) {

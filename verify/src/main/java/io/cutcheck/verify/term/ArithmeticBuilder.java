@@ -48,6 +48,8 @@ public class ArithmeticBuilder {
   private final Map<Combination, GroundTerm> combined = new HashMap<>();
   private final Map<Local, int[]> turningPoints = new IdentityHashMap<>(2);
 
+  private final Map<Local, PiecesByValue> byValue = new HashMap<>();
+
   /** The size that it may still build. */
   private long room;
 
@@ -297,14 +299,27 @@ public class ArithmeticBuilder {
     meter.charge(TERM_STEPS);
     GroundTerm result = key == null ? null : combined.get(key);
     if (result == null) {
-      meter.charge(pieces);
-      result = scratch.combine(operation, a, b);
+      result = operation == Basic.EQUAL && pieces > MANY_PIECES ? lookedUp(a, b) : null;
+      if (result == null) {
+        meter.charge(pieces);
+        result = scratch.combine(operation, a, b);
+      }
       if (key != null) {
         made(StepFunctions.count(result));
         combined.put(key, result);
       }
     }
     return result;
+  }
+
+  /** Where a local equals a constant. Null until that local has been asked about many. */
+  private GroundTerm lookedUp(GroundTerm a, GroundTerm b) {
+    if (a instanceof Constant) {
+      return lookedUp(b, a);
+    }
+    return a instanceof Local local && b instanceof Constant(long value)
+        ? byValue.computeIfAbsent(local, PiecesByValue::new).equalTo(value, meter)
+        : null;
   }
 
   private int[] turningPoints(Local local) {

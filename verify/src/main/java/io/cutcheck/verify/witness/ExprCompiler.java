@@ -118,6 +118,9 @@ record ExprCompiler(
         instanceof ExtremeOfFlags(Expr.Aggregate some, long value)) {
       return conditional(aggregate(some), constant(value), constant(0));
     }
+    if (ComplementCount.of(it).orElse(null) instanceof ComplementCount count) {
+      return binary(Math::subtractExact, aggregate(count.all()), aggregate(count.exceptions()));
+    }
     // Each part gets a copy of the filters, so splitting there too would multiply at each level.
     if (!isSplittable(it)
         || scope.isEmpty() && !hints.isEmpty()

@@ -31,6 +31,13 @@ public record ConjunctiveQuery(List<BoundName> names, List<Scalar> conditions) {
     if (!(Scalars.exists(names, conditions) instanceof Scalar.Reduce flat)) {
       return;
     }
+    List<Scalar> paired = Lists.map(flat.conditions(), TwoMembers::restated);
+    if (!paired.equals(flat.conditions())
+        && Scalars.exists(flat.names(), paired) instanceof Scalar.Reduce wider) {
+      // The two new names come first, since they seldom meet.
+      expand(wider.names().reversed(), wider.conditions(), mostAlternatives, found);
+      return;
+    }
     for (Scalar condition : flat.conditions()) {
       List<Scalar> options = Scalars.operandsOf(ScalarOperator.OR, condition);
       // With more names, an aggregate beside it would be evaluated again for each of their members.

@@ -122,7 +122,7 @@ final class ScalarComparisons {
     return Scalars.exists(reduce.names(), Lists.concat(reduce.conditions(), List.of(condition)));
   }
 
-  private static boolean isCount(Scalar scalar) {
+  static boolean isCount(Scalar scalar) {
     return scalar instanceof Scalar.Reduce reduce
         && reduce.reduction() == Scalar.Reduction.SUM
         && reduce.body().equals(Scalar.Literal.TRUE);

@@ -1,8 +1,11 @@
 package io.cutcheck.detect.rules.laws;
 
 import io.cutcheck.detect.formula.Formula;
+import io.cutcheck.detect.formula.FormulaEvaluator;
+import io.cutcheck.detect.formula.Linearizer;
 import io.cutcheck.detect.formula.Substitution;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.induction.EventInduction;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
@@ -10,6 +13,7 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.plan.Rule;
 import io.cutcheck.detect.rules.laws.LawCandidates.Candidate;
+import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
@@ -72,6 +76,33 @@ public final class LawRule implements Rule<WrittenGoal> {
     return Optional.of(decide(rest, goal).under(Derivation.Induction::new));
   }
 
+  /** A sum with a product for each of many keys may be linear, and then one flow gives its peak. */
+  public static Optional<Conclusion> forPeak(PeakGoal goal, PlanningContext context) {
+    Term sum = goal.term();
+    if (TermFactory.addends(sum).size() <= context.trace().processNames().size()
+        || Linearizer.isLinearSum(sum)
+        || !context.terms().areModest(sum, sum)) {
+      return Optional.empty();
+    }
+    Meter meter = context.meter().share(context.stepsOfPasses(EngineLimits.LAW_PASSES));
+    long first = new FormulaEvaluator(context.trace(), goal.order().least()).valueOf(sum);
+    return new EventInduction(context, meter)
+        .termsOf(context.linearizer().withoutMessages(sum))
+        .filter(it -> it.products().isEmpty())
+        .map(
+            it ->
+                context
+                    .solve(new PeakGoal(goal.order(), linearForm(first, it, context), goal.sign()))
+                    .under(Derivation.Induction::new));
+  }
+
+  private static Term linearForm(long first, EventInduction.Terms terms, PlanningContext context) {
+    terms.linear().forEach(context.terms()::account);
+    return context
+        .terms()
+        .sum(first, terms.linear().stream().map(it -> new Term.Addend(1, it)).toList());
+  }
+
   /** The earliest event that changes the sum, and the earliest that do so only together. */
   private static void addSuspects(
       EventInduction.Terms terms, EventOrder order, List<IntList> suspects) {
@@ -91,13 +122,7 @@ public final class LawRule implements Rule<WrittenGoal> {
 
   private static Object replacement(
       Candidate candidate, EventInduction.Terms terms, PlanningContext context) {
-    terms.linear().forEach(context.terms()::account);
-    Term form =
-        context
-            .terms()
-            .sum(
-                candidate.first(),
-                terms.linear().stream().map(it -> new Term.Addend(1, it)).toList());
+    Term form = linearForm(candidate.first(), terms, context);
     return candidate.place() instanceof Formula.Compare compare
         ? context.formulas().compare(compare.relation(), form, 0)
         : form;

@@ -74,7 +74,7 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     Formula rest = context.formulas().any(left);
     int[] processes = context.processesOf(rest);
     return Optional.of(
-        new UnnormalisedGoal(goal.order(), rest, context)
+        goal.about(rest)
             .undecided()
             .under(
                 it ->

@@ -13,12 +13,22 @@ import java.util.stream.Stream;
 /**
  * Whether a formula is true at some cut of the whole run. It is still as it was written out, since
  * normalising can square its size.
+ *
+ * @param mayNormalise whether what stays open goes on to the rules for normalised formulas
  */
-public record UnnormalisedGoal(EventOrder order, Formula formula, PlanningContext context)
+public record UnnormalisedGoal(
+    EventOrder order, Formula formula, PlanningContext context, boolean mayNormalise)
     implements Goal {
+  UnnormalisedGoal about(Formula other) {
+    return new UnnormalisedGoal(order, other, context, mayNormalise);
+  }
+
   /** By the rules for normalised formulas. */
   @Override
   public Conclusion undecided() {
+    if (!mayNormalise) {
+      return Conclusion.open(order, formula, "it has too many separate cases");
+    }
     // Four maxima over five replicas are 625 cases, where one flow mostly bounds them all.
     if (hasSeveralExtremes(formula)
         && context.normaliser().withFewCases(formula) instanceof Formula.Compare whole) {

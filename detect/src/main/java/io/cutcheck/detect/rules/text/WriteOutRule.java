@@ -110,7 +110,11 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     try {
       Term term =
           new Binder(context.trace(), context.indexes())
-              .bindTerm(NormalForm.of(value), forQuickBinding(context).formulas());
+              .bindTerm(
+                  NormalForm.of(value),
+                  context
+                      .nested(context.stepsOfPasses(EngineLimits.PEAK_BINDING_PASSES))
+                      .formulas());
       int sign = relation == Relation.GREATER ? 1 : -1;
       return Optional.of(
               context.nested(limitedSteps(context)).solve(new PeakGoal(goal.order(), term, sign)))
@@ -122,9 +126,13 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static Optional<Conclusion> decide(
       boolean joinWaits, SymbolicGoal goal, PlanningContext context) {
-    return Optional.of(bind(goal, joinWaits ? forQuickBinding(context) : context))
-        .filter(bound -> !joinWaits || !suitsJoin(bound, context))
-        .map(bound -> decide(goal, bound, context));
+    Formula bound = bind(goal, joinWaits ? forQuickBinding(context) : context);
+    if (!joinWaits || !suitsJoin(bound, context)) {
+      return Optional.of(decide(goal, bound, context));
+    }
+    // Only the rules that take no pass for each case come before the join's full turn.
+    return Optional.of(context.solve(new UnnormalisedGoal(goal.order(), bound, context, false)))
+        .filter(it -> !(it instanceof Conclusion.Open));
   }
 
   private static PlanningContext forQuickBinding(PlanningContext context) {
@@ -162,7 +170,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   /** By the rules after those for laws. */
   static Conclusion byOtherRules(SymbolicGoal goal, Formula formula, PlanningContext context) {
     return goal.modality() == Modality.POSSIBLY
-        ? context.solve(new UnnormalisedGoal(goal.order(), formula, context))
+        ? context.solve(new UnnormalisedGoal(goal.order(), formula, context, true))
         : context.solve(new DefinitelyGoal(goal.order(), formula, context));
   }
 
