@@ -53,7 +53,9 @@ final class PeakSearch {
     long gain = 0;
     for (int refutations = 0; limit == null || limit.value() != best.value(); ) {
       long from = rank(best.value());
-      long asked = rank(from + (refutations == 2 ? 0 : stepFrom(from, gain)));
+      // "At most one" is a common peak, and far easier to show than a looser bound.
+      boolean asksBest = refutations == 2 || highest && from == 1;
+      long asked = rank(from + (asksBest ? 0 : stepFrom(from, gain)));
       Ascent ascent = engine.passes(asked);
       switch (ascent.decision()) {
         case Decision.Held held when ascent.summit().orElse(null) instanceof Ascent.Summit it -> {

@@ -64,6 +64,19 @@ class LookupsByValueTest {
     NormalFormsTest.compare(new RandomRun("two long histories", logs), atEachBound(List.of(score)));
   }
 
+  @Test
+  void manyProcessesAreGroupedByTheirChangingValues() {
+    List<String> crowds =
+        List.of(
+            "any(count(q.x == p.x for q in procs) > 3 + N for p in procs if p.x != 0)",
+            "not any(sum(q.up + 1 for q in procs if q.mode == p.mode) < 2 + N for p in procs if"
+                + " p.b)",
+            "any(count(q.x == p.up for q in procs) == N and p.a for p in procs)");
+    Seeds.inParallel(
+        LongStream.range(0, RUNS),
+        seed -> NormalFormsTest.compare(RandomRuns.of(seed, 9, 8), atEachBound(crowds)));
+  }
+
   private static List<String> atEachBound(List<String> predicates) {
     return predicates.stream()
         .flatMap(it -> Stream.of("0", "1", "2").map(bound -> "possibly " + it.replace("N", bound)))

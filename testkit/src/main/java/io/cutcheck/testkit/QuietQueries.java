@@ -1,6 +1,7 @@
 package io.cutcheck.testkit;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Questions about the quiet moments of {@link RandomRuns}. */
 public final class QuietQueries {
@@ -21,11 +22,25 @@ public final class QuietQueries {
           "any(p.balance < 10 and q.balance <= 10 for p, q in pairs(procs))",
           "any(p.mode == \"busy\" and q.mode == \"down\" for p, q in pairs(procs))");
 
+  private static final String BETWEEN =
+      "not any(src(m) == name(p) and dst(m) == name(q) for m in inflight)";
+
+  private static final List<String> OF_PAIRS =
+      List.of(
+          "p.balance < 10 and q.balance == 10",
+          "p.a and not q.b and p.up > q.up + 1",
+          "p.lease and q.lease",
+          "p.term > 0 and not p.lease and q.term < p.term",
+          "p.up > 1 and q.up == 0");
+
   private QuietQueries() {}
 
   public static List<String> all() {
-    return QUIET.stream()
-        .flatMap(quiet -> ODD.stream().map(odd -> "possibly " + quiet + " and " + odd))
+    return Stream.concat(
+            QUIET.stream().flatMap(quiet -> ODD.stream().map(odd -> quiet + " and " + odd)),
+            OF_PAIRS.stream()
+                .map(it -> "any(%s and %s for p, q in pairs(procs))".formatted(it, BETWEEN)))
+        .map(it -> "possibly " + it)
         .toList();
   }
 }

@@ -205,6 +205,9 @@ final class ExpressionTranslator {
     if (RunningExtremes.rewritten(aggregate, scope).orElse(null) instanceof Expr simpler) {
       return formula(simpler);
     }
+    if (ValueLoop.of(aggregate, this).orElse(null) instanceof Supplier<Formula> byValue) {
+      return byValue;
+    }
     Supplier<Accumulator> members = AggregateLoop.translate(this, aggregate, 0);
     return () -> members.get().formula();
   }

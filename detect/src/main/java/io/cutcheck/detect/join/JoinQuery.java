@@ -67,18 +67,20 @@ public final class JoinQuery {
   }
 
   /**
-   * Whether it needs to know that messages are not in flight, for which it splits at both their
-   * ends.
+   * Whether it asks what is in flight between some processes. That splits at both ends of each
+   * message.
    */
-  public boolean asksForNoneInFlight() {
+  public boolean readsChannels() {
     return Lists.any(
         alternatives,
         query ->
-            query.contains(
-                part ->
-                    part instanceof Scalar.Reduce it
-                        && Lists.any(
-                            it.names(), name -> name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE)));
+            Lists.all(query.names(), name -> name.sort() == BoundName.Sort.CURRENT_STATE)
+                && query.contains(
+                    part ->
+                        part instanceof Scalar.Reduce it
+                            && Lists.any(
+                                it.names(),
+                                name -> name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE)));
   }
 
   /** At most how many cases it has once it is written out. */

@@ -39,7 +39,9 @@ public final class EngineLimits {
 
   public static final int FIRST_JOIN_PASSES_ON_FEW_CASES = 40;
   public static final int QUICK_BINDING_PASSES = 25;
+  public static final int FLIGHT_BINDING_PASSES = 150;
   public static final int PEAK_BINDING_PASSES = 60;
+  public static final int LOCKSTEP_PASSES = 300;
   public static final int BOX_PASSES = 100;
   public static final int BOX_PASSES_ON_WIDE_SUMS = 3;
   public static final int PATIENT_BOX_PASSES = 400;
@@ -86,6 +88,7 @@ public final class EngineLimits {
 
   public static final int ALTERNATIVES = 16;
   public static final int DISTRIBUTED_CASES = 4096;
+  public static final int GROUPED_VALUES = 20_000;
   public static final int PIVOT_CASES = 1024;
   public static final int CONJUNCTS_TRIED_ALONE = 8;
   public static final int STAIRCASE_PROCESSES = 32;

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -183,7 +184,11 @@ public final class Grounding {
         yield () -> states.apply(it.function(), operand.term());
       }
       case JoinFormula.Operation it -> operation(it.operator(), compileAll(it.operands(), scope));
-      case Aggregate it -> AggregateExpansion.of(this, it, scope);
+      case Aggregate it ->
+          Optional.of(it)
+              .filter(_ -> scope.isEmpty())
+              .flatMap(_ -> GroupsByValue.of(this, it))
+              .orElseGet(() -> AggregateExpansion.of(this, it, scope));
       default -> throw new IllegalArgumentException("no query is translated into " + formula);
     };
   }

@@ -40,6 +40,9 @@ public final class CheckerLimits {
   /** The size of the terms that one pass may build, in array entries of about 12 bytes. */
   public static final long MAX_SIZE = 24_000_000;
 
+  /** The values of a variable that each get a case of their own. */
+  public static final int GROUPED_VALUES = 20_000;
+
   /** The minima, maxima and conditionals that are lifted out of one comparison. */
   public static final int MAX_LIFTED_PARTS = 3;
 

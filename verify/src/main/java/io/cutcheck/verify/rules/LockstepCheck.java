@@ -5,18 +5,22 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.ConjunctSlice;
+import io.cutcheck.verify.sums.DirectTies;
 import io.cutcheck.verify.sums.TiedEvents;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
 import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.TermRewriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -31,13 +35,13 @@ final class LockstepCheck extends TermRewriter {
   private record Host(int process, int[] states) {}
 
   private final Run run;
-  private final TiedEvents ties;
+  private final IntUnaryOperator componentOf;
   private final Map<IntList, Host> hosts = new HashMap<>();
 
-  private LockstepCheck(Run run, TiedEvents ties, Meter meter) {
+  private LockstepCheck(Run run, IntUnaryOperator componentOf, Meter meter) {
     super(meter);
     this.run = run;
-    this.ties = ties;
+    this.componentOf = componentOf;
     terms.keepSumsWhole();
   }
 
@@ -46,15 +50,39 @@ final class LockstepCheck extends TermRewriter {
    * true.
    */
   static OpenCase simplified(OpenCase open, Meter meter) {
+    if (open.term().disjuncts().size() > 1) {
+      return open.with(caseByCase(open.term(), open.cuts().run(), meter));
+    }
     var slice = new ConjunctSlice(Restriction.of(open.term(), open.cuts(), meter), meter);
     CutInterval cuts = open.cuts().satisfying(slice, meter).orElse(null);
     if (cuts == null) {
       return open.with(Constant.ZERO);
     }
-    var check = new LockstepCheck(cuts.run(), new TiedEvents(slice, cuts, meter), meter);
+    var check =
+        new LockstepCheck(cuts.run(), new TiedEvents(slice, cuts, meter)::componentOf, meter);
     return open.with(
         check.terms.extreme(
             false, Lists.map(open.term().conjuncts(), check::withoutFalseDisjuncts)));
+  }
+
+  private static GroundTerm caseByCase(GroundTerm disjunction, Run run, Meter meter) {
+    long reserve = meter.remaining() / 2;
+    List<GroundTerm> kept = new ArrayList<>(List.of(Constant.ZERO));
+    for (GroundTerm each : disjunction.disjuncts()) {
+      if (meter.remaining() < reserve || !isFalseByItsOwnTies(each, run, meter)) {
+        kept.add(each);
+      }
+    }
+    return new TermBuilder(run, meter).extreme(true, kept);
+  }
+
+  private static boolean isFalseByItsOwnTies(GroundTerm term, Run run, Meter meter) {
+    if (Lists.none(term.conjuncts(), it -> DirectTies.barredBy(it).length > 0)) {
+      return false;
+    }
+    var ties = new DirectTies(term, run, meter);
+    return ties.leaveNoCut()
+        || new LockstepCheck(run, ties::componentOf, meter).rewrite(term).max() == 0;
   }
 
   private GroundTerm withoutFalseDisjuncts(GroundTerm conjunct) {
@@ -76,8 +104,8 @@ final class LockstepCheck extends TermRewriter {
 
   private boolean isNeverInFlight(int message) {
     int receive = run.receive(message);
-    return ties.componentOf(run.send(message))
-        == (receive == Run.LOST ? TiedEvents.IN_NONE : ties.componentOf(receive));
+    return componentOf.applyAsInt(run.send(message))
+        == (receive == Run.LOST ? TiedEvents.IN_NONE : componentOf.applyAsInt(receive));
   }
 
   /** No cut is in a piece that begins and ends in one component. */
@@ -91,7 +119,7 @@ final class LockstepCheck extends TermRewriter {
       int ends =
           piece == local.last()
               ? TiedEvents.IN_NONE
-              : ties.componentOf(run.first(local.process()) + local.end(piece) - 1);
+              : componentOf.applyAsInt(run.first(local.process()) + local.end(piece) - 1);
       int kept = components.size();
       if (begins != ends && (kept == 0 || values[kept - 1] != local.values()[piece])) {
         states[kept] = kept == 0 ? 0 : local.states()[piece];

@@ -48,7 +48,7 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
     boolean goesFirst = query.suitsJoin() || possibly && query.isAboutPairs();
     if (isInDoubt(query, goal) && this == FIRST) {
-      double cases = query.asksForNoneInFlight() ? 0 : query.mostCases();
+      double cases = query.readsChannels() ? 0 : query.mostCases();
       return cases <= FEW_CASES
           ? Math.clamp(
               (long) cases / 4,

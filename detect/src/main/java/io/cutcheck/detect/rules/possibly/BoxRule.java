@@ -3,6 +3,8 @@ package io.cutcheck.detect.rules.possibly;
 import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
+import io.cutcheck.detect.formula.Linearizer;
+import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
@@ -120,27 +122,26 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     if (disjunct instanceof Formula.All(List<Formula> parts)) {
       return context.formulas().all(Lists.map(parts, it -> withoutRelays(it, context)));
     }
-    if (!(disjunct instanceof Formula.Compare(_, InFlightSum flight, Term.Constant _))
+    if (!(disjunct instanceof Formula.Compare(Relation relation, Term sum, Term.Constant bound))
         || InFlightSum.noneIn(disjunct) != null
-        || InFlightSum.someIn(disjunct) != null) {
+        || InFlightSum.someIn(disjunct) != null
+        || !Linearizer.isLinearSum(sum)
+        || !context.terms().areModest(sum, bound)) {
       return disjunct;
     }
-    return context
-        .linear(disjunct)
-        .filter(
-            it ->
-                !it.exact()
-                    && it.parts().stream().mapToInt(part -> part.size() - 1).sum() <= flight.size())
-        .map(
-            it ->
-                context
-                    .formulas()
-                    .compare(
-                        Relation.AT_LEAST,
-                        context
-                            .terms()
-                            .sum(0, Lists.map(it.parts(), part -> new Term.Addend(1, part))),
-                        it.bound()))
-        .orElse(disjunct);
+    Term byEvents = context.linearizer().withoutMessages(sum);
+    return byEvents != sum && sizeOf(byEvents) <= sizeOf(sum)
+        ? context.formulas().compare(relation, byEvents, bound)
+        : disjunct;
+  }
+
+  /** The changes and the messages of a linear sum. */
+  private static int sizeOf(Term sum) {
+    return switch (sum) {
+      case StepFunction it -> it.size() - 1;
+      case InFlightSum it -> it.size();
+      case Term.Sum it -> it.addends().stream().mapToInt(addend -> sizeOf(addend.term())).sum();
+      default -> 0;
+    };
   }
 }

@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.Substitution;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.linear.ClassifiedConjuncts;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -14,6 +15,7 @@ import io.cutcheck.query.proof.Derivation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +33,51 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
 
   @Override
   public Optional<Conclusion> apply(UnnormalisedGoal goal, PlanningContext context) {
+    return (goal.formula() instanceof Formula.Any(List<Formula> cases)
+            ? caseByCase(cases, context)
+            : onSlice(goal, context))
+        .map(
+            rest ->
+                Formula.FALSE.equals(rest)
+                    ? Conclusion.refuted(Derivation.BOUNDS)
+                    : context.solve(goal.about(rest)))
+        .map(it -> it.under(Derivation.Lockstep::new));
+  }
+
+  /**
+   * Each case has groups of its own, which take no pass over the run. Nothing if none is dropped.
+   */
+  private static Optional<Formula> caseByCase(List<Formula> cases, PlanningContext context) {
+    BooleanSupplier hasSteps = context.withinPasses(EngineLimits.LOCKSTEP_PASSES);
+    List<Formula> kept = new ArrayList<>();
+    int misses = 0;
+    for (Formula each : cases) {
+      boolean tries =
+          misses < FEW_CASES
+              && hasSteps.getAsBoolean()
+              && Lists.any(FormulaFactory.conjuncts(each), it -> InFlightSum.noneIn(it) != null);
+      if (tries && isFalseByItsOwnTies(each, context)) {
+        misses--;
+      } else {
+        kept.add(each);
+        misses += tries ? 1 : 0;
+      }
+    }
+    return kept.size() == cases.size()
+        ? Optional.empty()
+        : Optional.of(context.formulas().any(kept));
+  }
+
+  private static boolean isFalseByItsOwnTies(Formula formula, PlanningContext context) {
+    var ties = new CaseTies(FormulaFactory.conjuncts(formula), context.trace(), context.meter());
+    var terms = new LockstepTerms(context.trace(), ties::groupOf, context.meter());
+    // What is built for one case is dropped with it.
+    var formulas = new FormulaFactory(context.meter(), context.trace().events().count());
+    return ties.isImpossible()
+        || Formula.FALSE.equals(new Substitution(formulas, terms::replacing).in(formula));
+  }
+
+  private static Optional<Formula> onSlice(UnnormalisedGoal goal, PlanningContext context) {
     List<Formula> conjuncts = FormulaFactory.conjuncts(goal.formula());
     List<Formula> regular = Lists.filter(conjuncts, LockstepRule::isRegular);
     if (regular.size() <= FEW_LOCALS && Lists.all(regular, Formula.Local.class::isInstance)
@@ -42,11 +89,15 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     var ties = new ClassifiedConjuncts(regular, order, context.linearizer());
     EventOrder slice = ties.leastCut(context.meter()).flatMap(ties::slice).orElse(null);
     if (slice == null) {
-      return Optional.of(Conclusion.refuted(Derivation.ELIMINATION));
+      return Optional.of(Formula.FALSE);
     }
     context.chargePasses(order, SliceRule.PASSES);
     FormulaFactory formulas = context.formulas();
-    var onSlice = new Substitution(formulas, new LockstepTerms(slice, context.meter())::replacing);
+    int[] groups = slice.ranks();
+    var onSlice =
+        new Substitution(
+            formulas,
+            new LockstepTerms(order.trace(), event -> groups[event], context.meter())::replacing);
     List<Formula> rest = new ArrayList<>(conjuncts);
     context
         .terms()
@@ -57,11 +108,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     if (IntStream.range(0, rest.size()).allMatch(at -> rest.get(at) == conjuncts.get(at))) {
       return Optional.empty();
     }
-    Conclusion conclusion =
-        rest.contains(Formula.FALSE)
-            ? Conclusion.refuted(Derivation.BOUNDS)
-            : context.solve(goal.about(formulas.all(rest)));
-    return Optional.of(conclusion.under(Derivation.Lockstep::new));
+    return Optional.of(formulas.all(rest));
   }
 
   private static Formula withoutFalseCases(

@@ -7,11 +7,13 @@ import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Gives terms that have the same value at each cut of a slice, and read fewer processes. A step
@@ -21,16 +23,20 @@ final class LockstepTerms {
   private static final int STEPS_PER_FUNCTION = 40;
   private static final int STEPS_PER_CHANGE = 4;
 
-  private final EventOrder slice;
-  private final int[] groupOf;
+  private final Trace trace;
+  private final IntUnaryOperator groupOf;
   private final Meter meter;
   private final Map<IntList, StepFunction> firstWithGroups = new HashMap<>();
   private final Map<Object, Term> done = new IdentityHashMap<>();
   private final StepFunction.Builder builder = new StepFunction.Builder();
 
-  LockstepTerms(EventOrder slice, Meter meter) {
-    this.slice = slice;
-    this.groupOf = slice.ranks();
+  /**
+   * The groups are numbered in any order, but for {@link EventOrder#BEFORE} and {@link
+   * EventOrder#AFTER}.
+   */
+  LockstepTerms(Trace trace, IntUnaryOperator groupOf, Meter meter) {
+    this.trace = trace;
+    this.groupOf = groupOf;
     this.meter = meter;
   }
 
@@ -75,16 +81,16 @@ final class LockstepTerms {
     if (step == 0 || step == steps.size()) {
       return step == 0 ? EventOrder.BEFORE : EventOrder.AFTER;
     }
-    return groupOf[slice.events().event(steps.process(), steps.start(step))];
+    return groupOf.applyAsInt(trace.events().event(steps.process(), steps.start(step)));
   }
 
   private boolean canBeInFlight(InFlightSum flight) {
     meter.charge((long) STEPS_PER_CHANGE * flight.size());
-    Messages messages = slice.trace().messages();
+    Messages messages = trace.messages();
     for (int entry = 0; entry < flight.size(); entry++) {
       int receive = messages.receiveEvent(flight.message(entry));
-      if (groupOf[messages.sendEvent(flight.message(entry))]
-          != (receive == Messages.LOST ? EventOrder.AFTER : groupOf[receive])) {
+      if (groupOf.applyAsInt(messages.sendEvent(flight.message(entry)))
+          != (receive == Messages.LOST ? EventOrder.AFTER : groupOf.applyAsInt(receive))) {
         return true;
       }
     }

@@ -20,6 +20,7 @@ import io.cutcheck.detect.rules.possibly.CaseShapes;
 import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.UnnormalisedGoal;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -126,7 +127,7 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
 
   private static Optional<Conclusion> decide(
       boolean joinWaits, SymbolicGoal goal, PlanningContext context) {
-    Formula bound = bind(goal, joinWaits ? forQuickBinding(context) : context);
+    Formula bound = bind(goal, joinWaits ? forQuickBinding(goal, context) : context);
     if (!joinWaits || !suitsJoin(bound, context)) {
       return Optional.of(decide(goal, bound, context));
     }
@@ -135,8 +136,21 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
         .filter(it -> !(it instanceof Conclusion.Open));
   }
 
-  private static PlanningContext forQuickBinding(PlanningContext context) {
-    return context.nested(context.stepsOfPasses(EngineLimits.QUICK_BINDING_PASSES));
+  /** A join that is slow on messages in flight stays slow, so then writing out may take longer. */
+  private static PlanningContext forQuickBinding(SymbolicGoal goal, PlanningContext context) {
+    boolean readsFlights =
+        goal.predicate()
+            .contains(
+                part ->
+                    part instanceof Expr.Aggregate it
+                        && Lists.any(
+                            it.clauses(),
+                            clause ->
+                                clause.domain() instanceof Expr.Domain.MessageSet set
+                                    && set.stage() == Expr.MessageStage.IN_FLIGHT));
+    return context.nested(
+        context.stepsOfPasses(
+            readsFlights ? EngineLimits.FLIGHT_BINDING_PASSES : EngineLimits.QUICK_BINDING_PASSES));
   }
 
   /**
