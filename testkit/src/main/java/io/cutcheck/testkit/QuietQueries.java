@@ -33,13 +33,20 @@ public final class QuietQueries {
           "p.term > 0 and not p.lease and q.term < p.term",
           "p.up > 1 and q.up == 0");
 
+  private static final List<String> LEVEL =
+      List.of(
+          "p.up == q.up and p.up // 2 != q.up // 2",
+          "2 * p.up == q.up and p.up > 0 and q.up < 3 and q.a",
+          "p.up + 1 == 2 * q.up and p.up % 3 > q.up % 2",
+          "seq(p) == seq(q) and p.x > q.x + 3");
+
   private QuietQueries() {}
 
   public static List<String> all() {
     return Stream.concat(
             QUIET.stream().flatMap(quiet -> ODD.stream().map(odd -> quiet + " and " + odd)),
-            OF_PAIRS.stream()
-                .map(it -> "any(%s and %s for p, q in pairs(procs))".formatted(it, BETWEEN)))
+            Stream.concat(LEVEL.stream(), OF_PAIRS.stream().map(it -> it + " and " + BETWEEN))
+                .map("any(%s for p, q in pairs(procs))"::formatted))
         .map(it -> "possibly " + it)
         .toList();
   }

@@ -26,6 +26,9 @@ public final class JoinQuery {
   /** An equality that leaves larger groups of processes than this does little for a join. */
   private static final int LARGEST_GROUP = 16;
 
+  /** A variable changes often if one event in so many sets it. */
+  private static final int OFTEN = 100;
+
   private final Trace trace;
   private final StringCodes codes;
   private final List<ConjunctiveQuery> alternatives;
@@ -66,21 +69,49 @@ public final class JoinQuery {
                     && it.conditions().stream().anyMatch(Scalars::hasAggregate));
   }
 
-  /**
-   * Whether it asks what is in flight between some processes. That splits at both ends of each
-   * message.
-   */
-  public boolean readsChannels() {
+  /** Whether an aggregate is over messages in flight or a whole map, whose members come and go. */
+  public boolean hasPassingMembers() {
     return Lists.any(
         alternatives,
         query ->
-            Lists.all(query.names(), name -> name.sort() == BoundName.Sort.CURRENT_STATE)
-                && query.contains(
-                    part ->
-                        part instanceof Scalar.Reduce it
+            query.contains(
+                part ->
+                    readsWholeMap(part)
+                        || part instanceof Scalar.Reduce it
                             && Lists.any(
                                 it.names(),
                                 name -> name.sort() == BoundName.Sort.IN_FLIGHT_MESSAGE)));
+  }
+
+  /** Whether it looks for nothing but processes. */
+  public boolean bindsOnlyProcesses() {
+    return Lists.all(
+        alternatives,
+        query -> Lists.all(query.names(), name -> name.sort() == BoundName.Sort.CURRENT_STATE));
+  }
+
+  /**
+   * Whether each key of two processes would meet each of the many values that a variable of theirs
+   * shares.
+   */
+  public boolean comparesMapsAtEqualCounters() {
+    return Lists.any(
+        alternatives,
+        query ->
+            Lists.any(query.names(), BoundName::isKey)
+                && Lists.any(
+                    query.conditions(),
+                    it ->
+                        ConjunctiveQuery.isLink(it)
+                            && Lists.all(it.operands(), this::changesOften)));
+  }
+
+  private boolean changesOften(Scalar side) {
+    return side instanceof Scalar.OfState read
+        && read.attribute() == Scalar.StateAttribute.VARIABLE
+        && read.state().name().sort() == BoundName.Sort.CURRENT_STATE
+        && trace.variables().get(read.variable()).first(trace.processNames().size())
+            > trace.events().count() / OFTEN;
   }
 
   /** At most how many cases it has once it is written out. */

@@ -39,7 +39,7 @@ public final class EngineLimits {
 
   public static final int FIRST_JOIN_PASSES_ON_FEW_CASES = 40;
   public static final int QUICK_BINDING_PASSES = 25;
-  public static final int FLIGHT_BINDING_PASSES = 150;
+  public static final int PATIENT_BINDING_PASSES = 150;
   public static final int PEAK_BINDING_PASSES = 60;
   public static final int LOCKSTEP_PASSES = 300;
   public static final int BOX_PASSES = 100;

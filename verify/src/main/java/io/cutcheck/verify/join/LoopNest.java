@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  */
 abstract class LoopNest {
   private static final int MOST_REST = 12;
+  private static final int MANY_CHANGES = 32;
 
   final BlockContext context;
   final EvaluatorCompiler compiler;
@@ -214,7 +215,9 @@ abstract class LoopNest {
 
   /** The operator that gives the rows of a table: those that may meet its own conjuncts. */
   final Sink scan(TableSpec spec, Sink next) {
-    return spec.access().scan().apply(refine(spec.own(), steady(spec.keys(), next)));
+    return spec.access()
+        .scan()
+        .apply(refine(spec.access().names(), spec.own(), steady(spec.keys(), next)));
   }
 
   private Sink join(List<TableSpec> specs, List<JoinFormula> differing, Sink next) {
@@ -234,7 +237,7 @@ abstract class LoopNest {
       for (Name name : isOutermost() ? names : List.<Name>of()) {
         sink = Presence.assume(context, name, sink);
       }
-      sink = refine(Lists.filter(ready, it -> !it.formula().hasAggregate()), sink);
+      sink = refine(names, Lists.filter(ready, it -> !it.formula().hasAggregate()), sink);
     }
     for (Name name : names) {
       if (name instanceof Name.States it && it.isCurrent()) {
@@ -264,11 +267,12 @@ abstract class LoopNest {
   }
 
   /** Filters, and cuts ranges where a conjunct that is a single read changes its value. */
-  private Sink refine(List<Conjunct> tests, Sink next) {
+  private Sink refine(List<Name> names, List<Conjunct> tests, Sink next) {
     List<Conjunct> cutting =
         tests.stream()
             .filter(it -> it.bit() != 0)
             .filter(it -> it.soleRead().filter(read -> canSplit(read.state().name())).isPresent())
+            .filter(it -> !wouldCutEachKey(it.soleRead().orElseThrow(), names))
             // A key's entry changes least, and so leaves the others less to cut.
             .sorted(Comparator.comparing(it -> !it.soleRead().orElseThrow().isEntry()))
             .toList();
@@ -288,6 +292,21 @@ abstract class LoopNest {
           };
     }
     return filter(tests, sink);
+  }
+
+  /**
+   * Whether a busy variable would cut the ranges of keys that stay for good, which is quadratic.
+   */
+  private boolean wouldCutEachKey(Read read, List<Name> names) {
+    List<Read> entries =
+        conjuncts.stream()
+            .flatMap(it -> it.soleRead().stream())
+            .filter(it -> Lists.any(names, it::isAt) && it.state().equals(read.state()))
+            .toList();
+    return !read.isEntry()
+        && read.table().steps() > MANY_CHANGES * context.run.processes()
+        && !entries.isEmpty()
+        && Lists.all(entries, it -> 2L * it.table().steps() < 3L * it.table().processes.length);
   }
 
   /** Cuts ranges, as far as it may, until each of the formulas has a single value in each row. */

@@ -6,6 +6,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.ConjunctSlice;
 import io.cutcheck.verify.sums.DirectTies;
+import io.cutcheck.verify.sums.LevelPair;
 import io.cutcheck.verify.sums.TiedEvents;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -20,7 +21,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -50,8 +53,10 @@ final class LockstepCheck extends TermRewriter {
    * true.
    */
   static OpenCase simplified(OpenCase open, Meter meter) {
-    if (open.term().disjuncts().size() > 1) {
-      return open.with(caseByCase(open.term(), open.cuts().run(), meter));
+    Map<Local, Boolean> known = new HashMap<>();
+    Predicate<Local> ascends = local -> known.computeIfAbsent(local, it -> ascends(it, meter));
+    if (open.term().disjuncts().size() > 1 || LevelPair.in(open.term(), ascends).isPresent()) {
+      return open.with(caseByCase(open.term(), ascends, open.cuts().run(), meter));
     }
     var slice = new ConjunctSlice(Restriction.of(open.term(), open.cuts(), meter), meter);
     CutInterval cuts = open.cuts().satisfying(slice, meter).orElse(null);
@@ -65,24 +70,36 @@ final class LockstepCheck extends TermRewriter {
             false, Lists.map(open.term().conjuncts(), check::withoutFalseDisjuncts)));
   }
 
-  private static GroundTerm caseByCase(GroundTerm disjunction, Run run, Meter meter) {
+  private static boolean ascends(Local local, Meter meter) {
+    meter.charge(local.pieces());
+    return IntStream.range(local.first(), local.last())
+        .allMatch(it -> local.values()[it] < local.values()[it + 1]);
+  }
+
+  private static GroundTerm caseByCase(
+      GroundTerm disjunction, Predicate<Local> ascends, Run run, Meter meter) {
     long reserve = meter.remaining() / 2;
     List<GroundTerm> kept = new ArrayList<>(List.of(Constant.ZERO));
     for (GroundTerm each : disjunction.disjuncts()) {
-      if (meter.remaining() < reserve || !isFalseByItsOwnTies(each, run, meter)) {
+      if (meter.remaining() < reserve
+          || !isFalseByItsOwnTies(each, LevelPair.in(each, ascends), run, meter)) {
         kept.add(each);
       }
     }
     return new TermBuilder(run, meter).extreme(true, kept);
   }
 
-  private static boolean isFalseByItsOwnTies(GroundTerm term, Run run, Meter meter) {
-    if (Lists.none(term.conjuncts(), it -> DirectTies.barredBy(it).length > 0)) {
+  private static boolean isFalseByItsOwnTies(
+      GroundTerm term, Optional<LevelPair> level, Run run, Meter meter) {
+    if (level.isEmpty() && Lists.none(term.conjuncts(), it -> DirectTies.barredBy(it).length > 0)) {
       return false;
     }
-    var ties = new DirectTies(term, run, meter);
-    return ties.leaveNoCut()
-        || new LockstepCheck(run, ties::componentOf, meter).rewrite(term).max() == 0;
+    var ties = new DirectTies(term, level, run, meter);
+    // Many cases may share one pair, which is long.
+    List<GroundTerm> others = new ArrayList<>(term.conjuncts());
+    level.ifPresent(pair -> others.replaceAll(it -> pair.isComparedBy(it) ? Constant.ONE : it));
+    var check = new LockstepCheck(run, ties::componentOf, meter);
+    return ties.leaveNoCut() || check.rewrite(check.terms.extreme(false, others)).max() == 0;
   }
 
   private GroundTerm withoutFalseDisjuncts(GroundTerm conjunct) {

@@ -10,23 +10,29 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Parts of the components of {@link TiedEvents}, with no pass over the run. It joins only the two
- * ends of each barred message, and the events around each forbidden state.
+ * ends of each barred message, the events around each forbidden state, and those that keep a {@link
+ * LevelPair} level.
  */
 public final class DirectTies {
   private static final int STEPS_PER_MESSAGE = 12;
 
   private final Run run;
+  private final IntUnaryOperator levelled;
   private final Int2ObjectMap<Local> guards = new Int2ObjectOpenHashMap<>(2);
 
   /** A forest, in which each event leads to a lower number. */
   private final Int2IntOpenHashMap links = new Int2IntOpenHashMap();
 
   /** For the cuts at which this condition is true. */
-  public DirectTies(GroundTerm condition, Run run, Meter meter) {
+  public DirectTies(GroundTerm condition, Optional<LevelPair> level, Run run, Meter meter) {
     this.run = run;
+    this.levelled =
+        event -> level.isEmpty() ? event : level.get().representative(event, run, meter);
     for (GroundTerm conjunct : condition.conjuncts()) {
       if (conjunct instanceof Local guard) {
         guards.put(guard.process(), guard);
@@ -64,7 +70,8 @@ public final class DirectTies {
   }
 
   public int componentOf(int event) {
-    int at = firstOfItsLeap(event);
+    int at = levelled.applyAsInt(event);
+    at = at < 0 ? at : firstOfItsLeap(at);
     while (links.containsKey(at)) {
       int next = links.get(at);
       int further = links.getOrDefault(next, next);

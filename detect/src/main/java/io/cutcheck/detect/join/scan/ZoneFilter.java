@@ -7,6 +7,7 @@ import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.detect.join.interval.OperatorNode;
+import io.cutcheck.query.Lists;
 import io.cutcheck.trace.ValueType;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
@@ -87,12 +88,22 @@ final class ZoneFilter {
 
   /** Only if it {@code confirms} does it take any trouble over {@link #admitsAll}. */
   ZoneFilter(Scope outer, AccessPath path, boolean confirms) {
-    this.confirms = confirms;
+    this.confirms = confirms || Lists.any(path.zoneTests(), ZoneFilter::deniesOrder);
     this.outer = outer;
     this.table = path.table();
     this.path = path;
     this.test = compile(Scalars.and(path.zoneTests()), null);
     this.cost = Scope.costOf(Scalars.and(path.zoneTests()));
+  }
+
+  /** Then a zone is dropped where its rows are surely in order. */
+  private static boolean deniesOrder(Scalar test) {
+    return Scalars.contains(
+        test,
+        it ->
+            it instanceof Scalar.Apply not
+                && not.operator() == ScalarOperator.NOT
+                && not.operands().getFirst() instanceof Scalar.HappensBefore);
   }
 
   /**

@@ -48,7 +48,8 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
     boolean goesFirst = query.suitsJoin() || possibly && query.isAboutPairs();
     if (isInDoubt(query, goal) && this == FIRST) {
-      double cases = query.readsChannels() ? 0 : query.mostCases();
+      double cases =
+          query.hasPassingMembers() && query.bindsOnlyProcesses() ? 0 : query.mostCases();
       return cases <= FEW_CASES
           ? Math.clamp(
               (long) cases / 4,
@@ -69,7 +70,7 @@ public enum RelationalFormRule implements Rule<SymbolicGoal> {
    */
   public static boolean isInDoubt(JoinQuery query, SymbolicGoal goal) {
     return goal.modality() == Modality.POSSIBLY
-        && query.splitsForAggregates()
+        && (query.splitsForAggregates() || query.comparesMapsAtEqualCounters())
         && (query.suitsJoin() || query.isAboutPairs());
   }
 }

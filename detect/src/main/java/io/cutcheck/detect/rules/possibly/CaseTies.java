@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.InFlightSum;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
@@ -16,18 +17,25 @@ import java.util.List;
 /**
  * Some groups of a conjunction's slice, found by union-find at the cost of the conjunction alone. A
  * message that is not in flight ties its two events, and a local condition those between its true
- * states.
+ * states. {@link EqualCounters} tie those that raise them.
  */
 final class CaseTies {
   private static final int STEPS_PER_MESSAGE = 12;
 
   private final Events events;
+  private final Meter meter;
+
+  /** Null if there are none. */
+  private final EqualCounters counters;
+
   private final Int2ObjectMap<StepFunction> conditions = new Int2ObjectOpenHashMap<>(2);
   private final Int2IntOpenHashMap parents = new Int2IntOpenHashMap();
   private boolean isImpossible;
 
   CaseTies(List<Formula> conjuncts, Trace trace, Meter meter) {
     this.events = trace.events();
+    this.meter = meter;
+    this.counters = EqualCounters.among(conjuncts).orElse(null);
     for (Formula conjunct : conjuncts) {
       if (conjunct instanceof Formula.Local(StepFunction holds)) {
         conditions.put(holds.process(), holds);
@@ -47,6 +55,12 @@ final class CaseTies {
     }
   }
 
+  /** Whether they tie events of different processes. */
+  static boolean areMadeBy(List<Formula> conjuncts) {
+    return Lists.any(conjuncts, it -> InFlightSum.noneIn(it) != null)
+        || EqualCounters.among(conjuncts).isPresent();
+  }
+
   /** Whether it needs an event that it also excludes. */
   boolean isImpossible() {
     return isImpossible;
@@ -54,7 +68,8 @@ final class CaseTies {
 
   /** {@link EventOrder#BEFORE}, {@link EventOrder#AFTER}, or some event of its group. */
   int groupOf(int event) {
-    int first = endOfLeap(event);
+    int tied = counters == null ? event : counters.tiedTo(event, events, meter);
+    int first = isFixed(tied) ? tied : endOfLeap(tied);
     int root = first;
     while (parents.containsKey(root)) {
       root = parents.get(root);

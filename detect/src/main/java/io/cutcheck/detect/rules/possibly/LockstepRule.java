@@ -33,8 +33,12 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
 
   @Override
   public Optional<Conclusion> apply(UnnormalisedGoal goal, PlanningContext context) {
-    return (goal.formula() instanceof Formula.Any(List<Formula> cases)
-            ? caseByCase(cases, context)
+    Formula formula = goal.formula();
+    boolean byCases =
+        formula instanceof Formula.Any
+            || EqualCounters.among(FormulaFactory.conjuncts(formula)).isPresent();
+    return (byCases
+            ? caseByCase(FormulaFactory.disjuncts(formula), context)
             : onSlice(goal, context))
         .map(
             rest ->
@@ -55,7 +59,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
       boolean tries =
           misses < FEW_CASES
               && hasSteps.getAsBoolean()
-              && Lists.any(FormulaFactory.conjuncts(each), it -> InFlightSum.noneIn(it) != null);
+              && CaseTies.areMadeBy(FormulaFactory.conjuncts(each));
       if (tries && isFalseByItsOwnTies(each, context)) {
         misses--;
       } else {

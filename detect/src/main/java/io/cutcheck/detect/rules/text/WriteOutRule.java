@@ -6,6 +6,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
+import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.detect.order.EventOrder;
@@ -20,7 +21,6 @@ import io.cutcheck.detect.rules.possibly.CaseShapes;
 import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.UnnormalisedGoal;
 import io.cutcheck.query.Expr;
-import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -136,21 +136,16 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
         .filter(it -> !(it instanceof Conclusion.Open));
   }
 
-  /** A join that is slow on messages in flight stays slow, so then writing out may take longer. */
+  /**
+   * A join that is slow on members that come and go stays slow, so then writing out may take
+   * longer.
+   */
   private static PlanningContext forQuickBinding(SymbolicGoal goal, PlanningContext context) {
-    boolean readsFlights =
-        goal.predicate()
-            .contains(
-                part ->
-                    part instanceof Expr.Aggregate it
-                        && Lists.any(
-                            it.clauses(),
-                            clause ->
-                                clause.domain() instanceof Expr.Domain.MessageSet set
-                                    && set.stage() == Expr.MessageStage.IN_FLIGHT));
+    boolean isPatient =
+        context.asJoin(goal.predicate()).filter(JoinQuery::hasPassingMembers).isPresent();
     return context.nested(
         context.stepsOfPasses(
-            readsFlights ? EngineLimits.FLIGHT_BINDING_PASSES : EngineLimits.QUICK_BINDING_PASSES));
+            isPatient ? EngineLimits.PATIENT_BINDING_PASSES : EngineLimits.QUICK_BINDING_PASSES));
   }
 
   /**
