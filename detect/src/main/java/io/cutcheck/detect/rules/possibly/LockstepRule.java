@@ -37,15 +37,18 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     boolean byCases =
         formula instanceof Formula.Any
             || EqualCounters.among(FormulaFactory.conjuncts(formula)).isPresent();
-    return (byCases
-            ? caseByCase(FormulaFactory.disjuncts(formula), context)
-            : onSlice(goal, context))
-        .map(
-            rest ->
-                Formula.FALSE.equals(rest)
-                    ? Conclusion.refuted(Derivation.BOUNDS)
-                    : context.solve(goal.about(rest)))
-        .map(it -> it.under(Derivation.Lockstep::new));
+    return byCases
+        ? caseByCase(FormulaFactory.disjuncts(formula), context)
+            .map(rest -> decide(goal.about(rest)))
+        : onSlice(goal, context);
+  }
+
+  private static Conclusion decide(UnnormalisedGoal rest) {
+    Conclusion conclusion =
+        Formula.FALSE.equals(rest.formula())
+            ? Conclusion.refuted(Derivation.BOUNDS)
+            : rest.context().solve(rest);
+    return conclusion.under(Derivation.Lockstep::new);
   }
 
   /**
@@ -81,7 +84,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
         || Formula.FALSE.equals(new Substitution(formulas, terms::replacing).in(formula));
   }
 
-  private static Optional<Formula> onSlice(UnnormalisedGoal goal, PlanningContext context) {
+  private static Optional<Conclusion> onSlice(UnnormalisedGoal goal, PlanningContext context) {
     List<Formula> conjuncts = FormulaFactory.conjuncts(goal.formula());
     List<Formula> regular = Lists.filter(conjuncts, LockstepRule::isRegular);
     if (regular.size() <= FEW_LOCALS && Lists.all(regular, Formula.Local.class::isInstance)
@@ -91,9 +94,14 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     // The checker makes its groups without the ticks of a skew too.
     EventOrder order = goal.order().withoutTicks();
     var ties = new ClassifiedConjuncts(regular, order, context.linearizer());
-    EventOrder slice = ties.leastCut(context.meter()).flatMap(ties::slice).orElse(null);
+    Optional<int[]> least = ties.leastCut(context.meter());
+    if (order == goal.order()
+        && least.filter(it -> context.isTrue(goal.formula(), it)).isPresent()) {
+      return least.map(Conclusion::witness);
+    }
+    EventOrder slice = least.flatMap(ties::slice).orElse(null);
     if (slice == null) {
-      return Optional.of(Formula.FALSE);
+      return Optional.of(decide(goal.about(Formula.FALSE)));
     }
     context.chargePasses(order, SliceRule.PASSES);
     FormulaFactory formulas = context.formulas();
@@ -112,7 +120,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     if (IntStream.range(0, rest.size()).allMatch(at -> rest.get(at) == conjuncts.get(at))) {
       return Optional.empty();
     }
-    return Optional.of(formulas.all(rest));
+    return Optional.of(decide(goal.about(formulas.all(rest))));
   }
 
   private static Formula withoutFalseCases(
