@@ -27,6 +27,18 @@ class ManyCasesTest {
   void replicasAgreeWheneverNothingIsInFlight() {
     Verdict verdict = check(ring(-1), DISAGREE_WHEN_QUIET);
     assertThat(verdict.status()).isEqualTo(Status.NEVER_HELD);
+    assertThat(verdict.outcome().method()).isEqualTo("lockstep");
+  }
+
+  @Test
+  void replicasDifferByOneWriteAtMost() {
+    Verdict verdict =
+        check(
+            ring(-1),
+            """
+            possibly any(count(p.value[k] + 100 < proc("r0").value[k] for p in procs) > 2 for k in keys("value"))
+            """);
+    assertThat(verdict.status()).isEqualTo(Status.NEVER_HELD);
     assertThat(verdict.outcome().method()).isEqualTo("boxes");
   }
 
