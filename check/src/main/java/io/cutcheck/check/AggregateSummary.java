@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 /** One aggregate at one cut: its value, the few members that matter most, and a sentence. */
 final class AggregateSummary {
   private static final int MOST_SHOWN = 5;
+  private static final int MOST_LISTED = 100_000;
 
   private record RankedMember(List<BoundMember> names, long value) {}
 
@@ -72,8 +73,8 @@ final class AggregateSummary {
   /** The tuples of a join can be counted far more quickly than they can be listed. */
   private void addTuples(Expr.Aggregate count) {
     evaluator.forEachMemberWith(
-        true, count, around, (names, value) -> add(names, value) && nonZero <= MOST_SHOWN);
-    if (nonZero > MOST_SHOWN) {
+        true, count, around, (names, value) -> add(names, value) && nonZero <= MOST_LISTED);
+    if (nonZero > MOST_LISTED) {
       selected = nonZero = total = evaluator.value(count, around);
     }
     if (fold == Fold.SUM) {

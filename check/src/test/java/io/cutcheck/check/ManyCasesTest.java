@@ -36,7 +36,8 @@ class ManyCasesTest {
         check(
             ring(-1),
             """
-            possibly any(count(p.value[k] + 100 < proc("r0").value[k] for p in procs) > 2 for k in keys("value"))
+            possibly any(max(p.value[k] for p in procs) - min(p.value[k] for p in procs)
+                         > 100 * count(m.key == k for m in inflight) for k in keys("value"))
             """);
     assertThat(verdict.status()).isEqualTo(Status.NEVER_HELD);
     assertThat(verdict.outcome().method()).isEqualTo("boxes");

@@ -30,6 +30,8 @@ public final class QuietQueries {
           "p.balance < 10 and q.balance == 10",
           "p.a and not q.b and p.up > q.up + 1",
           "p.lease and q.lease",
+          "p.balance + q.balance != 20",
+          "p.balance + q.balance + sum(m.credits for m in inflight) > 20",
           "p.term > 0 and not p.lease and q.term < p.term",
           "p.up > 1 and q.up == 0");
 

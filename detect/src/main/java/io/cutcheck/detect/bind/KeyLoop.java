@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -55,6 +56,9 @@ final class KeyLoop extends AggregateLoop {
    */
   private final Map<IntList, MembersByValue> buckets = new HashMap<>();
 
+  /** Over all keys: two states, of which one must have the key. Or none. */
+  private final List<Supplier<BoundState>> differing;
+
   /** The run has the map. */
   KeyLoop(ExpressionTranslator translator, Expr.Aggregate aggregate, long sign) {
     super(translator, aggregate, 0);
@@ -69,6 +73,8 @@ final class KeyLoop extends AggregateLoop {
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))
             .or(() -> RequiredEquality.byValue(aggregate, this::isEntryAtCut))
             .orElse(null);
+    this.differing =
+        source == null ? Lists.map(differingStates(aggregate), translator.reads::state) : List.of();
     this.owner =
         lookup != null && lookup.side() instanceof Expr.MapEntry it
             ? translator.reads.state(it.map().state())
@@ -96,7 +102,7 @@ final class KeyLoop extends AggregateLoop {
 
   private int[] candidates(BoundState state) {
     if (bucketOfKey == null || !(wantedBucket.get() instanceof Term.Constant(long wanted))) {
-      return keysOf(state);
+      return differing.isEmpty() ? keysOf(state) : keysOfEither();
     }
     IntFunction<Term> bucket =
         key -> {
@@ -122,6 +128,33 @@ final class KeyLoop extends AggregateLoop {
         && key.name().equals(slot.name)
         && translator.scope.find(state.name()).isCurrentState()
         && slot.domain.source().orElse(state).equals(state);
+  }
+
+  /** The two states whose entries at this key must differ, which two zeros don't. Or none. */
+  private List<Expr.StateRef> differingStates(Expr.Aggregate aggregate) {
+    for (Expr condition : Conjuncts.requiredBy(aggregate)) {
+      if (condition
+              instanceof
+              Expr.Comparison(Relation relation, Expr.MapEntry one, Expr.MapEntry other, _)
+          && Operation.of(relation).applyAsLong(0, 0) == 0
+          && isAtKey(one)
+          && isAtKey(other)) {
+        return List.of(one.map().state(), other.map().state());
+      }
+    }
+    return List.of();
+  }
+
+  private boolean isAtKey(Expr.MapEntry entry) {
+    return entry.map().map().equals(map.name()) && isEntryAtCut(entry);
+  }
+
+  private int[] keysOfEither() {
+    return differing.stream()
+        .flatMapToInt(it -> IntStream.of(keysOf(it.get())))
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   private int[] keysOf(BoundState state) {

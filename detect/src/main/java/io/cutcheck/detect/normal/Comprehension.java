@@ -8,6 +8,7 @@ import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Expr.StateRef;
 import io.cutcheck.query.Lists;
+import io.cutcheck.query.Relation;
 import io.cutcheck.query.Renaming;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnboundNames;
@@ -99,8 +100,20 @@ record Comprehension(List<Domain> domains, List<Expr> conditions, Span span) {
 
   /** The conditions that another, with the same names, lacks. */
   List<Expr> beyond(Comprehension other) {
-    List<Expr> shapes = Lists.map(other.conditions, Renaming::shape);
-    return Lists.filter(conditions, it -> !shapes.contains(Renaming.shape(it)));
+    List<Expr> shapes = Lists.map(other.conditions, Comprehension::shapeOf);
+    return Lists.filter(conditions, it -> !shapes.contains(shapeOf(it)));
+  }
+
+  /** An {@code in} has the shape of its equalities. */
+  private static Expr shapeOf(Expr condition) {
+    return Renaming.shape(
+        condition instanceof Expr.InList it && !it.negated()
+            ? new Expr.Or(
+                Lists.map(
+                    it.literals(),
+                    each -> new Expr.Comparison(Relation.EQUAL, it.value(), each, it.span())),
+                it.span())
+            : condition);
   }
 
   /** Each condition stands as early as it can. */

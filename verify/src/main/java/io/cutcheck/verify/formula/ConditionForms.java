@@ -1,7 +1,9 @@
 package io.cutcheck.verify.formula;
 
 import io.cutcheck.query.Lists;
+import io.cutcheck.verify.column.ValueTest;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
+import io.cutcheck.verify.formula.JoinFormula.Apply;
 import io.cutcheck.verify.formula.JoinFormula.Constant;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
 import io.cutcheck.verify.formula.JoinFormula.Operation;
@@ -10,6 +12,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Makes {@code and} and {@code or} with as many conjuncts as it can, since only those find rows.
@@ -85,6 +88,11 @@ final class ConditionForms {
             ? Optional.of(new Operation(Operator.EQUAL, sides))
             : Optional.empty();
       } else if (first == Operator.NOT
+          && second == Operator.NOT
+          && sides.getFirst() instanceof Apply a
+          && others.getFirst() instanceof Apply b) {
+        return amongBoth(a, b).map(JoinFormula::negated);
+      } else if (first == Operator.NOT
           && sides.getFirst() instanceof Aggregate a
           && a.fold() == Fold.ANY
           && second == Operator.NOT
@@ -106,5 +114,27 @@ final class ConditionForms {
         ? Optional.empty()
         : together(own.getFirst().negated(), theirs.getFirst().negated())
             .map(it -> JoinFormula.any(members.and(Block.of(it.negated()))).negated());
+  }
+
+  /** Two tests of one thing for listed values, as a test for the values of either. */
+  private static Optional<JoinFormula> amongBoth(Apply one, Apply other) {
+    long[] own = listedBy(one);
+    long[] theirs = listedBy(other);
+    if (own.length == 0 || theirs.length == 0 || !one.operand().equals(other.operand())) {
+      return Optional.empty();
+    }
+    long[] all = LongStream.concat(LongStream.of(own), LongStream.of(theirs)).toArray();
+    return Optional.of(new Apply(ValueTest.among(all), one.operand(), 0, 1));
+  }
+
+  /** Empty for any other function. */
+  private static long[] listedBy(Apply apply) {
+    if (!(apply.function() instanceof ValueTest test) || test.isNegated()) {
+      return new long[0];
+    }
+    if (test.only() != null) {
+      return test.only().toLongArray();
+    }
+    return test.least() == test.greatest() ? new long[] {test.least()} : new long[0];
   }
 }

@@ -5,6 +5,7 @@ import io.cutcheck.verify.formula.Block;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Fold;
+import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.term.GroundTerm;
@@ -47,12 +48,49 @@ final class AggregateExpansion {
 
   static Template of(Grounding grounding, Aggregate aggregate, Set<Name> scope) {
     grounding.names.enter(aggregate);
+    List<JoinFormula> halves = byHolder(aggregate);
+    if (!halves.isEmpty()) {
+      return grounding.compile(JoinFormula.junction(Operator.OR, halves), scope);
+    }
     var expansion = new AggregateExpansion(grounding, aggregate, scope);
     return switch (aggregate.fold()) {
       case SUM -> grounding.sum(expansion::addTo);
       case ANY -> expansion::any;
       case MIN, MAX -> expansion::extreme;
     };
+  }
+
+  /**
+   * If two entries differ, one of their processes has held the key. So an {@code any} that needs no
+   * key is one in which the first has, or one in which only the second has. None for other
+   * aggregates.
+   */
+  private static List<JoinFormula> byHolder(Aggregate any) {
+    Block members = any.members();
+    if (any.fold() != Fold.ANY
+        || Lists.any(
+            members.conjuncts(),
+            it -> it.hasAggregate() || it instanceof Read read && read.isEntry())) {
+      return List.of();
+    }
+    for (JoinFormula conjunct : members.conjuncts()) {
+      if (conjunct instanceof JoinFormula.Operation(Operator operator, List<JoinFormula> sides)
+          && (operator == Operator.NOT_EQUAL || operator == Operator.LESS)
+          && members.names().containsAll(conjunct.names())
+          && conjunct.names().size() > 2
+          && Lists.all(sides, it -> it instanceof Read read && read.isEntry())) {
+        List<JoinFormula> held =
+            sides.stream()
+                .map(Read.class::cast)
+                .<JoinFormula>map(it -> new Read(it.state(), it.table().everHeld(), it.key()))
+                .toList();
+        return List.of(
+            JoinFormula.any(members.and(Block.of(held.getFirst()))),
+            JoinFormula.any(
+                members.and(Block.of(held.getLast())).and(Block.of(held.getFirst().negated()))));
+      }
+    }
+    return List.of();
   }
 
   private AggregateExpansion(Grounding grounding, Aggregate aggregate, Set<Name> outer) {

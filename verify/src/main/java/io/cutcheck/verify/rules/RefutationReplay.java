@@ -108,7 +108,7 @@ final class RefutationReplay {
       case Derivation.Boxes it ->
           new BoxesReplay(forms, meter).of(it, open, rest -> replay(it.rest(), rest, facts));
       case Derivation.Lockstep it ->
-          replay(it.rest(), LockstepCheck.simplified(open, meter), facts);
+          replay(it.rest(), new LockstepReplay(open.cuts().run(), meter).simplified(open), facts);
       case Derivation.TimeSplit it -> timeSplit(it, open, facts);
       case Derivation.SumSplit it -> sumSplit(it, open, facts);
       case Derivation.SumBounds it -> {

@@ -77,9 +77,10 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
 
   private static boolean isFalseByItsOwnTies(Formula formula, PlanningContext context) {
     var ties = new CaseTies(FormulaFactory.conjuncts(formula), context.trace(), context.meter());
-    var terms = new LockstepTerms(context.trace(), ties::groupOf, context.meter());
+
     // What is built for one case is dropped with it.
     var formulas = new FormulaFactory(context.meter(), context.trace().events().count());
+    var terms = new LockstepTerms(context.trace(), ties::groupOf, formulas);
     return ties.isImpossible()
         || Formula.FALSE.equals(new Substitution(formulas, terms::replacing).in(formula));
   }
@@ -109,7 +110,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
     var onSlice =
         new Substitution(
             formulas,
-            new LockstepTerms(order.trace(), event -> groups[event], context.meter())::replacing);
+            new LockstepTerms(order.trace(), event -> groups[event], formulas)::replacing);
     List<Formula> rest = new ArrayList<>(conjuncts);
     context
         .terms()
