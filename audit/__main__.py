@@ -25,6 +25,7 @@ import protocol
 import races
 import recipes
 import record
+import rolling_upgrade
 import statements
 import teams
 import unwanted_work
@@ -183,6 +184,11 @@ def large(options):
     return large_runs.run(options)
 
 
+def upgrade(options):
+    """Upgrades node after node under load, to a version that raises the format level. Needs root."""
+    return rolling_upgrade.run(options)
+
+
 def alone(options):
     """Tries the promises that need no test hosts, with the command line and nodes on this machine."""
     return statements.run(options)
@@ -201,6 +207,7 @@ OPTIONS = {
     "--only": dict(nargs="+", choices=races.KINDS, metavar="KIND", help="only these faults: " + " ".join(races.KINDS)),
     "--skip": dict(nargs="+", choices=races.KINDS, metavar="KIND", default=[]),
     "--recipes": dict(nargs="+", choices=recipes.KINDS, metavar="KIND", help="only these: " + " ".join(recipes.KINDS)),
+    "--without": dict(nargs="+", choices=rolling_upgrade.MISHAPS, metavar="STEP", default=[], help="of these: " + " ".join(rolling_upgrade.MISHAPS)),
     "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
     "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both and archive"),
@@ -233,6 +240,7 @@ COMMANDS = {
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
     recover: "--seed --recipes --pace --patience --dir --cutcheck",
     large: "--seed --also --patience --dir --cutcheck",
+    upgrade: "--seed --without --ceph --nodes --pace --patience --dir --cutcheck",
     alone: "--seed --trials --older --port --cutcheck",
 }
 
@@ -242,6 +250,6 @@ for command, names in COMMANDS.items():
     subparser = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
     subparser.set_defaults(command=command)
     for name in names.split():
-        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race, recover, large)} if name == "--dir" else {}))
+        subparser.add_argument(name, **OPTIONS[name], **({"required": command not in (run, race, recover, large, upgrade)} if name == "--dir" else {}))
 chosen = parser.parse_args()
 sys.exit(0 if chosen.command(chosen) else 1)

@@ -7,6 +7,7 @@ import archive_rules  # noqa: F401 (it adds its rules to those of checker)
 import checker
 import judge
 import team_rules  # noqa: F401 (the same)
+import upgrade_rules  # noqa: F401 (the same)
 from clients import ACKNOWLEDGED
 
 SILENCE_BAR_SECONDS = 10

@@ -1,4 +1,4 @@
-"""The rules for teams and for the archive must pass a sound record, and catch each way of breaking them. The judge must name only listed promises."""
+"""The rules for teams, the archive and upgrades must pass a sound record, and catch each way of breaking them. The judge must name only listed promises."""
 import itertools
 import unittest
 
@@ -63,6 +63,12 @@ SOUND = {
     "either": counted(9),
     "deleted": dict(op="delete_large_batch", batch="b", status=200),
     "none": counted(0),
+    "before": dict(op="formats", older=["a", "b"], level=1, new_rows=0),
+    "mixed": dict(op="formats", older=["b"], level=1, new_rows=0),
+    "just upgraded": dict(op="formats", older=[], level=1, new_rows=0),
+    "one taken back": dict(op="formats", older=["b"], level=2, new_rows=5),
+    "refusal": dict(op="older_node", status=503, said="the catalog has format level 2"),
+    "refused rebuild": dict(op="older_rebuild", exit=2),
 }
 
 BREACHES = {
@@ -81,6 +87,10 @@ BREACHES = {
         ("repeated", delivery("second", "issue.reported")["second issue.reported"]),
     ],
     "three_holders_have_the_newest_snapshot": [("holders", dict(copies=dict(a="x", b="x"))), ("holders", dict(copies=dict(a="x", b="x", c="y")))],
+    "the_format_changes_once_all_nodes_read_it": [
+        ("mixed", dict(level=2)), ("mixed", dict(new_rows=1)), ("one taken back", dict(level=1)), ("one taken back", dict(new_rows=0)),
+    ],
+    "an_older_node_refuses_and_says_why": [("refusal", dict(status=200)), ("refusal", dict(said="no keeper")), ("refused rebuild", dict(exit=0))],
     "snapshots_take_the_place_of_blocks": [("growth", dict(trimmed=False))],
     "a_large_batch_goes_whole": [("all", counted(0)), ("either", counted(4)), ("none", counted(9))],
 }
