@@ -20,9 +20,7 @@ MEANT = [
     (ALL, r"/batches/(tuesday/checks/(other|nightly@v1)|monday/checks/nightly@v2)", r"/body/"),
     (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),
     # Its expired run is one of its runs for every suite, and not only in one digest.
-    ("5939ae0c", r"/batches/aged/checks/", r"/body/(runs|unchecked|doubtful|notices)"),
-    # A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
-    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", r"/body/(runs|doubtful|notices)$"),
+    ("5939ae0c", r"/batches/aged/checks/(?!nightly/)", r"/body/(runs|unchecked|doubtful|notices)"),
     # Only a line's nights make a failure old, and there are none yet.
     (ALL, r"/digest$", r"/body/since$|/body/issues$|/nights"),
     (ALL, r"/tuesday/checks/nightly.*/digest$", r"/body/issues/"),
@@ -42,8 +40,19 @@ MEANT = [
     ("d6bdd11|0a21eca", r"/issues$", ALL),
 ]
 
+# The versions and the path of an answer, and values that it must now have in place of the old ones.
+CHANGED: list[tuple[str, str, dict[str, Any]]] = [
+    # A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
+    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0, "notices": []}),
+    # The run that failed and expired keeps its batch from passing.
+    ("5939ae0c", r"/batches/aged/checks/nightly/(results|digest)$", {"runs": 2, "doubtful": 1}),
+]
+
 
 def differences(fixture: Fixture, path: str, old: Any, new: Any) -> Iterator[str]:
+    for versions, paths, values in CHANGED:
+        if old["status"] == 200 and re.search(versions, str(fixture)) and re.search(paths, path):
+            old = old | {"body": old["body"] | values}
     for place, was, now in unequal("", old, new):
         if not any(all(map(re.search, meant, (str(fixture), path, place))) for meant in MEANT):
             yield f"{path} {place}: was {str(was)[:150]}, is {str(now)[:150]}"

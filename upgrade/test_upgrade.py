@@ -14,6 +14,7 @@ import pytest
 
 from differences import differences
 from lab import FIXTURES, KEEPERS, REPOSITORY, Lab, eventually, has_history, jar_of, launcher_of
+from night import Night
 from reads import read_settled
 from record import logs
 
@@ -92,6 +93,24 @@ def test_all_reads_as_it_did_and_the_cluster_goes_on(lab):
     lab.await_ready()
     assert lab.json("/v1/batches/thursday")["runs"] == ["monday-1"]
     assert lab.call("GET", "/v1/runs/late")[0] == 404
+
+
+@on([it for it in FIXTURES if str(it) in ("d6bdd11-disks", "54240ace-disks", "5939ae0c-bucket")])
+def test_a_night_goes_on_through_the_upgrade_and_its_verdicts_get_their_proofs(lab):
+    old = old_program(lab.fixture.commit)
+    lab.start(old)
+    night = Night(lab, old)
+    with night.uploading():
+        night.await_more_runs()
+        for node in KEEPERS:
+            lab.stop(nodes=[node])
+            lab.start(NEW, [node])
+        lab.await_ready()
+        night.await_more_runs()
+
+    night.assert_kept()
+    night.assert_proved(NEW)
+    assert lab.json("/v1/cluster")["alarms"] == []
 
 
 @on([it for it in FIXTURES if it.commit == "5939ae0c"])
