@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FullCatalogTest {
   private static final String SUITE = "[q]\nquery = 'possibly true'\n#";
   private static final int TAGS_A_RUN = 20;
+  private static final int SUITES_SPACE = 256 << 20;
   private static final byte[] NOTHING = {};
 
   @Test
@@ -37,10 +38,11 @@ class FullCatalogTest {
       for (int sent = 0; sent < 40 * TAGS_A_RUN; sent++) {
         assertThat(api.persist("PUT", tagged(sent), tar.toByteArray()).status()).isIn(200, 201);
       }
-      // With these, the texts alone take more than the heap.
-      for (int i = 17; i < 420; i++) {
+      // With these, the texts alone take more than the heap, and all of their own space.
+      for (int i = 17; i < SUITES_SPACE / (suite.length + 512); i++) {
         assertThat(api.persist("PUT", "/v1/suites/s" + i, suite).status()).isLessThan(300);
       }
+      assertThat(api.put("/v1/suites/beyond", suite).is(503).text()).contains("--query-space");
 
       assertThat(api.persist("/v1/suites/s17").is(200).text()).hasSize(suite.length);
       Eventually.holds(

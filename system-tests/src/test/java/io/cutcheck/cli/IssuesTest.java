@@ -101,7 +101,10 @@ class IssuesTest {
       Eventually.holds("advice", () -> api.get(issue).is(503).text().contains("cluster rebuild"));
 
       assertThat(cutcheck("cluster", "rebuild", "--server", cluster.servers()).exit()).isZero();
-      assertThat(api.persist(issue).json().path("note").asText()).isEqualTo("known");
+      JsonNode restored = api.get(issue).is(200).json();
+      assertThat(restored.path("muted").asBoolean()).isTrue();
+      assertThat(restored.path("note").asText()).isEqualTo("known");
+      api.put("/v1/suites/later", "[q]\nquery = 'possibly true'\n").is(201);
     }
   }
 
