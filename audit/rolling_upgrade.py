@@ -80,7 +80,13 @@ class Upgrade(RecoveryFaults):
         with self._down(machine, "restarted with another version"):
             self._restart(machine, cutcheck)
             self.lab.await_ready([machine], "/readyz?warm=true")
+        self._upload_to_each()
         self._survey()
+
+    def _upload_to_each(self) -> None:
+        """Or the next step could stop a node before any client has called it again, and that would count as this step's silence."""
+        for machine in self.lab.machines:
+            self._persist(lambda url: self.clients.upload_new(url, self.rng, self.operator), machines=[machine])
 
     def _watch_refusals(self, machines: list[Machine]) -> None:
         self.lab.await_ready(machines, or_saying=REFUSAL)
@@ -110,6 +116,7 @@ class Upgrade(RecoveryFaults):
         for machine in self.lab.zookeeper_servers():
             self.kill(machine)
             self.lab.await_ready([machine])
+            self._upload_to_each()
 
     def older_node_paused(self, last: Machine) -> None:
         """For longer than its session. It must come back by itself, as after any pause."""
