@@ -21,6 +21,7 @@ MEANT = [
     (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),
     # Its expired run is one of its runs for every suite, and not only in one digest.
     ("5939ae0c", r"/batches/aged/checks/(?!nightly/)", r"/body/(runs|unchecked|doubtful|notices)"),
+    ("5939ae0c", r"/batches/aged/checks/nightly/digest$", r"/notices/0/key$"),
     # Only a line's nights make a failure old, and there are none yet.
     (ALL, r"/digest$", r"/body/since$|/body/issues$|/nights"),
     (ALL, r"/tuesday/checks/nightly.*/digest$", r"/body/issues/"),
@@ -43,7 +44,8 @@ MEANT = [
 # The versions and the path of an answer, and values that it must now have in place of the old ones.
 CHANGED: list[tuple[str, str, dict[str, Any]]] = [
     # A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
-    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0, "notices": []}),
+    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0}),
+    ("5939ae0c", r"/batches/doomed/checks/.*/digest$", {"notices": []}),
     # The run that failed and expired keeps its batch from passing.
     ("5939ae0c", r"/batches/aged/checks/nightly/(results|digest)$", {"runs": 2, "doubtful": 1}),
 ]
