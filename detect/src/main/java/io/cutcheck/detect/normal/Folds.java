@@ -61,6 +61,13 @@ final class Folds {
     if (body instanceof Expr.Negate it) {
       return new Expr.Negate(extreme(!greatest, members, it.operand()), members.span());
     }
+    if (body instanceof Expr.IntegerLiteral) {
+      return Connectives.choice(
+          Quantifiers.any(members),
+          body,
+          new Expr.IntegerLiteral(0, members.span()),
+          members.span());
+    }
     if (greatest
         && body instanceof Expr.Conditional it
         && is(it.then(), 1)

@@ -62,6 +62,9 @@ public final class AggregateForms {
   }
 
   static JoinFormula extreme(Fold fold, Block members, JoinFormula body) {
+    if (body instanceof Constant) {
+      return JoinFormula.of(Operator.CHOICE, any(members), body, Constant.FALSE);
+    }
     if (body instanceof Operation(Operator operator, List<JoinFormula> parts)) {
       if (operator == Operator.SUBTRACT && parts.getFirst().equals(Constant.FALSE)) {
         return negative(extreme(fold == Fold.MAX ? Fold.MIN : Fold.MAX, members, parts.getLast()));

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.term;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
@@ -194,6 +195,13 @@ public final class TermBuilder extends ArithmeticBuilder {
     }
     if (bound == sum.min() + 1 && isOfLocals(sum)) {
       return extreme(true, sum.parts().stream().map(this::isAboveLeast).toList());
+    }
+    if (liftsFromSums
+        && Lists.all(
+            sum.parts(),
+            it -> it.factor() == 1 && it.term().isBoolean() && it.term() instanceof Extreme)
+        && bound == Math.addExact(sum.constant(), sum.parts().size())) {
+      return extreme(false, sum.operands());
     }
     int index = liftsFromSums ? partToLift(sum) : -1;
     if (index < 0) {

@@ -8,6 +8,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.query.Lists;
@@ -126,7 +127,9 @@ final class LawCandidates {
   private void consider(Object place, Term left, Term right, boolean onEdge) {
     List<Term> addends = varyingAddends(left, right);
     // Functions of different processes can't cancel, so such a sum is of use only for a witness.
-    if (!onEdge && areLocal(addends) || !context.terms().areModest(left, right)) {
+    if (!onEdge && areLocal(addends)
+        || Lists.any(addends, LawCandidates::isWideExtreme)
+        || !context.terms().areModest(left, right)) {
       return;
     }
     long first = atStart.valueOf(left) - atStart.valueOf(right);
@@ -155,6 +158,12 @@ final class LawCandidates {
     return products > LEAST_PRODUCTS
         && (products > context.trace().processNames().size()
             || products > context.processesOf(place).length);
+  }
+
+  /** What an event does to it depends on too many others. */
+  private static boolean isWideExtreme(Term addend) {
+    return addend instanceof Term.Extreme it
+        && it.options().size() > EngineLimits.STAIRCASE_PROCESSES;
   }
 
   private static boolean areLocal(List<Term> addends) {

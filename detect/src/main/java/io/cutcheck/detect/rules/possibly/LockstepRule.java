@@ -137,6 +137,7 @@ public final class LockstepRule implements Rule<UnnormalisedGoal> {
 
   private static boolean hasManyCases(Formula conjunct) {
     List<Formula> cases = FormulaFactory.disjuncts(conjunct);
-    return cases.size() > FEW_CASES || Lists.any(cases, it -> InFlightSum.someIn(it) != null);
+    return cases.size() > FEW_CASES && !Lists.all(cases, Formula.Local.class::isInstance)
+        || Lists.any(cases, it -> InFlightSum.someIn(it) != null);
   }
 }
