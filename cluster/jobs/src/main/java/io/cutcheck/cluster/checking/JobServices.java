@@ -80,6 +80,7 @@ public record JobServices(
             tasks,
             () ->
                 dispatcher.get().waitingSmallCost() > 0
+                    || scheduler.hasNewSmallCheck()
                     || scheduler.waiting(WorkClass.RECHECK) > 0);
     var publisher = new VerdictPublisher(catalog, store, reports, metrics);
     // A node may have no temporary folder that it can write to.

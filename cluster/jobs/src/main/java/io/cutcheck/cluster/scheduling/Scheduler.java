@@ -213,6 +213,13 @@ public final class Scheduler {
         .orElse(Duration.ZERO);
   }
 
+  /** Whether a small run's first check has only just asked, and so may be about to end. */
+  public synchronized boolean hasNewSmallCheck() {
+    return permits.stream()
+        .filter(p -> p.workClass == WorkClass.UPLOAD && p.isSmall() && !p.acknowledges)
+        .anyMatch(p -> clock.nanoTime() - p.requestedAtNanos < 3 * SLICE_NANOS);
+  }
+
   /** The core time that a class of work has had since the node started. */
   public synchronized Duration timeUsedBy(WorkClass workClass) {
     return Duration.ofNanos(allocator.usedNanos(workClass));
