@@ -1,12 +1,17 @@
 package io.cutcheck.verify.sums;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.ChainWindows;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.WindowCache;
 import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.WindowBounds;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -23,9 +28,27 @@ final class RunningCeilings {
   private Set<Part> parts;
   private long[] changes;
 
+  private int[] chain;
+  private Optional<ChainWindows> ofChain;
+
   RunningCeilings(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
+  }
+
+  /**
+   * The windows of a chain, if it is one. Cases in a row that name one chain are charged for it
+   * once.
+   */
+  Optional<ChainWindows> windowsOf(CutInterval cuts, int[] events, WindowCache cache) {
+    if (!cuts.isWhole()) {
+      return cache.of(cuts, events, meter);
+    }
+    if (!Arrays.equals(events, chain)) {
+      ofChain = cache.of(cuts, events, meter);
+      chain = events;
+    }
+    return ofChain;
   }
 
   /** A new array, by window. */

@@ -116,7 +116,7 @@ public final class SumBoundCheck {
         return most;
       }
     }
-    ChainWindows windows = windowCache.of(cuts, bound.chain(), meter).orElse(null);
+    ChainWindows windows = forms.ceilings.windowsOf(cuts, bound.chain(), windowCache).orElse(null);
     if (windows == null) {
       return sum.max();
     }
