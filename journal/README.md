@@ -51,6 +51,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [checking-induction](checking-induction.md) | the checker's side of conservation laws |
 | | [checker-speed](checker-speed.md) | the checker's own lookups; half its time, and why not a quarter |
 | | [checker-speed-again](checker-speed-again.md) | trails of receipts, and cuts at all changes; why payments gained only a tenth; a false claim that was confirmed |
+| | [checker-less-work](checker-less-work.md) | products, disagreements and shared sums; why tighter loops gained nothing |
 | | [bugs-in-the-checker](bugs-in-the-checker.md) | planting bugs in the checker, and claims that are only just false |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
 | | [wrong-verdicts](wrong-verdicts.md) | the wrong verdicts that deliberate attacks on the engine found, and what held up |

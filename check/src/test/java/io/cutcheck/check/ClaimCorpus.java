@@ -10,6 +10,7 @@ import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.testkit.QueryClass;
+import io.cutcheck.testkit.QuietQueries;
 import io.cutcheck.testkit.RandomHistoryQueries;
 import io.cutcheck.testkit.RandomLedger;
 import io.cutcheck.testkit.RandomQueries;
@@ -95,6 +96,9 @@ final class ClaimCorpus {
             default -> EdgeQueries.ALL.get(edgeQueriesUsed++ % EdgeQueries.ALL.size());
           };
       misses.add(query, withHistory.skew(), subject, relative);
+    }
+    for (int i = 0; i < count / 20; i++) {
+      misses.add(any(QuietQueries.all()), withHistory.skew(), subject, relative);
     }
   }
 

@@ -61,6 +61,8 @@ final class EdgeQueries {
       possibly any(sum(q.up for q in procs if q.b == p.b) >= 4 for p in procs)
       possibly any(not sender(m).b and ts(sender(m)) >= 3 for m in sent)
       possibly any(receiver(m).a and ts(receiver(m)) - ts(sender(m)) >= 3 for m in received)
+      possibly any(count(q.x == p.x for q in procs) >= 2 for p in procs if p.x != 0)
+      possibly sum(count(p.log[j] == i - 1 for p in procs for j in p.log) for i in keys("log")) >= 2
       definitely count(p.b for p in procs) >= 2
       definitely sum(m.credits for m in inflight) >= 5
       definitely any(p.b and q.b and p.up + q.up >= 3 for p, q in pairs(procs))

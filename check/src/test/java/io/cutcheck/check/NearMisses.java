@@ -187,9 +187,10 @@ final class NearMisses {
       addClaim(target, new Outcome.Avoidable("forged", given), Proof.UNAIDED, false);
       return;
     }
-    // The engine offers boxes only for runs far longer than these.
+    // The engine offers these steps only for runs far longer than these.
+    Proof lockstep = Proof.of(new Derivation.Lockstep(Derivation.BOUNDS));
     Proof boxes = Proof.of(new Derivation.Boxes(Derivation.BOUNDS));
-    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length), boxes)) {
+    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length), boxes, lockstep)) {
       addClaim(target, new Outcome.NeverHeld("forged", ""), proof, false);
     }
     cut[random.nextInt(cut.length)] += random.nextBoolean() ? 1 : -1;

@@ -18,9 +18,7 @@ import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -49,8 +47,6 @@ final class InnerNest extends LoopNest {
   private final RowBatch cases;
   private final int[] kept;
   private final Sink pipeline;
-  private final Map<JoinFormula, OuterValue> outerValues = new HashMap<>();
-  private RowBatch outerCases;
 
   InnerNest(
       BlockContext context, JoinPlan plan, Aggregate aggregate, Block members, Totals totals) {
@@ -116,32 +112,12 @@ final class InnerNest extends LoopNest {
   }
 
   void addMembers(RowBatch batch) {
-    outerCases = batch;
-    outerValues.values().forEach(it -> it.expect(batch));
     cases.copy(batch);
     int[] owners = owners(cases);
     for (int row = 0; row < batch.size; row++) {
       owners[row] = row;
     }
     pipeline.push(start(cases));
-  }
-
-  @Override
-  Evaluator ofOuterNames(JoinFormula formula) {
-    // A table's twin is none of the block's names, but is not written either.
-    if (!(formula instanceof Read)
-        || formula.readsCut()
-        || formula.names().stream()
-            .anyMatch(it -> it.written() == null || block.names().contains(it))) {
-      return null;
-    }
-    return outerValues.computeIfAbsent(
-        formula,
-        _ -> {
-          var read = new OuterValue(context, formula, this::owners);
-          read.expect(outerCases);
-          return read;
-        });
   }
 
   /** By row, the case that it is a member for. */

@@ -53,10 +53,7 @@ abstract class LoopNest {
     this.compiler =
         new EvaluatorCompiler(
             context,
-            it ->
-                it instanceof Aggregate a
-                    ? new AggregateEvaluator(context, plan, a)
-                    : ofOuterNames(it));
+            it -> it instanceof Aggregate a ? new AggregateEvaluator(context, plan, a) : null);
     this.slot = context.newSlot();
     List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.neededConjuncts()));
     formulas.sort(Comparator.comparingInt(LoopNest::expense));
@@ -88,11 +85,6 @@ abstract class LoopNest {
       TableSpec spec,
       EvaluatorCompiler zones,
       BiFunction<JoinFormula, Summary.Rollup, Evaluator> rollups);
-
-  /** An evaluator for a formula that reads none of its names, if it has a quicker one; or null. */
-  Evaluator ofOuterNames(JoinFormula formula) {
-    return null;
-  }
 
   /** May drop the cases in which the order of events makes one of the conjuncts false. */
   Sink byOrder(List<Conjunct> tests, Sink next) {

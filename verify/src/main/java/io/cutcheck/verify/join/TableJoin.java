@@ -161,7 +161,7 @@ final class TableJoin implements Sink {
           : Evaluator.between(context, Long.MIN_VALUE, Long.MAX_VALUE);
     }
     if (Collections.disjoint(names, table.names)) {
-      return nest.ofOuterNames(formula);
+      return null;
     }
     if (table.names.containsAll(names) && !formula.readsCut()) {
       return hull(formula);
