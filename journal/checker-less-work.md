@@ -2,7 +2,7 @@
 
 **Problem.** After [the second try](checker-speed-again.md) the checker still took 22% of a payments run on a node. The aim was a third less, on payments and on Tollgate.
 
-**Result. That was missed.** It takes 0.85 of what it did on payments and 0.73 on Tollgate (0.79 and 0.69 on the seeds that I tuned on), and over 0.9 on four other systems. It has about 800 more lines.
+**Result. That was missed.** It takes 0.85 of what it did on payments and 0.73 on Tollgate (0.79 and 0.69 on the seeds that I tuned on), and over 0.9 on four other systems. It has about 1,150 more lines.
 
 ## Figures
 

@@ -160,11 +160,6 @@ public final class MapVariable {
     return changedKeys[change] < 0;
   }
 
-  /** 0 for a removal, and otherwise 1. It takes no branch. */
-  public int presence(int change) {
-    return ~changedKeys[change] >>> 31;
-  }
-
   /** The first slot of the key's changes; the key count gives the total. */
   public int firstOfKey(int key) {
     return keyIndex().firstOfKey[key];

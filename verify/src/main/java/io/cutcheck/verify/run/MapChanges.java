@@ -62,7 +62,7 @@ public final class MapChanges {
 
   /** 0 for a removal, and otherwise 1. */
   public int presence(int change) {
-    return columns.presence(change);
+    return isRemoval(change) ? 0 : 1;
   }
 
   /** How many keys the map ever has, on any process; at least one. */

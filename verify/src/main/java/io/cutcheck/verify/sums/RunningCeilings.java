@@ -28,6 +28,7 @@ final class RunningCeilings {
   private Set<Part> parts;
   private long[] changes;
 
+  private ChainWindows ofLongest;
   private int[] chain;
   private Optional<ChainWindows> ofChain;
 
@@ -49,6 +50,14 @@ final class RunningCeilings {
       chain = events;
     }
     return ofChain;
+  }
+
+  /** The same for the run's longest chain. */
+  ChainWindows ofLongestChain(WindowCache cache) {
+    if (ofLongest == null) {
+      ofLongest = cache.ofLongestChain(false, meter);
+    }
+    return ofLongest;
   }
 
   /** A new array, by window. */

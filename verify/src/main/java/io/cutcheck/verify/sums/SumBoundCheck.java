@@ -111,7 +111,7 @@ public final class SumBoundCheck {
     if (cuts.isWhole() && bound.windows().isEmpty()) {
       long most =
           ceiling.over(
-              windowCache.ofLongestChain(false, meter), List.of(), bound.most(), cuts.run());
+              forms.ceilings.ofLongestChain(windowCache), List.of(), bound.most(), cuts.run());
       if (most <= bound.most()) {
         return most;
       }
