@@ -56,12 +56,18 @@ class LookupsByValueTest {
       logs.put(
           name,
           random
-              .ints(30, -3, 6)
+              .ints(80, -3, 6)
               .mapToObj("{\"set\":{\"x\":%d}}\n"::formatted)
               .collect(
                   Collectors.joining("", "{\"init\":{\"x\":2,\"slots\":{" + slots + "}}}\n", "")));
     }
-    NormalFormsTest.compare(new RandomRun("two long histories", logs), atEachBound(List.of(score)));
+    NormalFormsTest.compare(
+        new RandomRun("two long histories", logs),
+        atEachBound(
+            List.of(
+                score,
+                "sum(p.x for p in procs if seq(p) > 9 and seq(p) < 14) == 5 + N",
+                "sum(min(p.x + 3, 4 if seq(p) > 75 else 0) for p in procs) == 1 + N")));
   }
 
   @Test

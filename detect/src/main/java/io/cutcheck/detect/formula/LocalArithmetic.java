@@ -127,6 +127,13 @@ final class LocalArithmetic {
 
   private StepFunction combine(Operation operation, StepFunction left, Term right) {
     if (right instanceof StepFunction steps) {
+      StepFunction few = left.size() < steps.size() ? left : steps;
+      StepFunction many = few == left ? steps : left;
+      if (many.size() / SMALL > few.size()
+          && (operation == Operation.PRODUCT
+              || operation == Operation.LEAST && many.range().least() >= 0)) {
+        return skippingZeros(operation, few, many);
+      }
       meter.charge(left.size() + steps.size());
       return left.with(steps, operation, builder);
     }
@@ -137,6 +144,22 @@ final class LocalArithmetic {
     }
     meter.charge(left.size());
     return left.with(value, operation, builder);
+  }
+
+  /** For a symmetric operation whose result is 0 wherever the short function is. */
+  private StepFunction skippingZeros(Operation operation, StepFunction few, StepFunction many) {
+    builder.start(few.process(), few.size() + many.size());
+    long visited = 0;
+    for (int step = 0; step < few.size(); step++) {
+      long value = few.value(step);
+      int other = many.stepAt(few.start(step));
+      builder.set(few.start(step), operation.applyAsLong(value, many.value(other)));
+      for (; value != 0 && many.end(other) < few.end(step); other++, visited++) {
+        builder.set(many.end(other), operation.applyAsLong(value, many.value(other + 1)));
+      }
+    }
+    meter.charge((long) SMALL * few.size() + visited);
+    return builder.build();
   }
 
   private static boolean isThreshold(Operation operation, StepFunction left, Term right) {

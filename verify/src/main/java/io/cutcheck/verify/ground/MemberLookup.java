@@ -37,6 +37,8 @@ final class MemberLookup {
   /** Trying so many costs less than another lookup. */
   private static final int FEW_MEMBERS = 2;
 
+  private static final long SALT_OF_A_PROCESS = 1L << 44;
+
   private record EntryRead(StepTable table, Template key, LongUnaryOperator numberOfKey) {}
 
   private final Grounding grounding;
@@ -106,7 +108,7 @@ final class MemberLookup {
             loop.variable.member = loop.members.getLong(place);
             GroundTerm own = ownSide.term();
             if (isFixed && own instanceof Local it) {
-              file(place, it.values(), it.first(), it.last() + 1, index);
+              file(place, 0, it.values(), it.first(), it.last() + 1, index);
             } else if (own instanceof Constant it) {
               index.computeIfAbsent(it.value(), _ -> new IntArrayList(2)).add(place);
             } else {
@@ -118,11 +120,14 @@ final class MemberLookup {
         otherSide);
   }
 
-  /** Files a place under each of a range of values. Places come in ascending order. */
-  private void file(int place, long[] values, int from, int to, Long2ObjectMap<IntList> index) {
+  /**
+   * Files a place under each of a range of values, plus the salt. Places come in ascending order.
+   */
+  private void file(
+      int place, long salt, long[] values, int from, int to, Long2ObjectMap<IntList> index) {
     grounding.meter.charge(6L * (to - from));
     for (int at = from; at < to; at++) {
-      IntList places = index.computeIfAbsent(values[at], _ -> new IntArrayList(2));
+      IntList places = index.computeIfAbsent(values[at] + salt, _ -> new IntArrayList(2));
       if (places.isEmpty() || places.getInt(places.size() - 1) != place) {
         places.add(place);
       }
@@ -147,19 +152,36 @@ final class MemberLookup {
           && scope.containsAll(other.names())) {
         Template key = grounding.compile(read.key(), scope);
         Template wanted = grounding.compile(other, scope);
-        Supplier<IntList> lookup = indexed(index -> fileKeys(key, read.table(), index), wanted);
+        // Where the process is known, only its own entries matter.
+        long factor = scope.contains(read.state().name()) ? SALT_OF_A_PROCESS : 0;
+        LongSupplier state = factor == 0 ? () -> 0 : grounding.states.state(read.state());
+        Supplier<IntList> lookup =
+            indexed(
+                index -> fileKeys(key, factor, read.table(), index),
+                () ->
+                    new Constant(
+                        wanted.term().min() + factor * LoopVariable.processOf(state.getAsLong())));
         lookups.add(
             () -> wanted.term() instanceof Constant it && it.value() != 0 ? lookup.get() : null);
       }
     }
   }
 
-  private boolean fileKeys(Template key, StepTable table, Long2ObjectMap<IntList> index) {
+  private boolean fileKeys(
+      Template key, long factor, StepTable table, Long2ObjectMap<IntList> index) {
     for (int place = 0; place < loop.members.size(); place++) {
       loop.variable.member = loop.members.getLong(place);
       int number = (int) key.term().min();
-      if (number >= 0) {
-        file(place, table.values, table.firstOfKey[number], table.firstOfKey[number + 1], index);
+      for (int series = number < 0 ? 0 : table.firstSeries[number];
+          number >= 0 && series < table.firstSeries[number + 1];
+          series++) {
+        file(
+            place,
+            factor * table.processes[series],
+            table.values,
+            table.firstStep[series],
+            table.firstStep[series + 1],
+            index);
       }
     }
     return true;

@@ -299,7 +299,9 @@ public class ArithmeticBuilder {
     meter.charge(TERM_STEPS);
     GroundTerm result = key == null ? null : combined.get(key);
     if (result == null) {
-      result = operation == Basic.EQUAL && pieces > MANY_PIECES ? lookedUp(a, b) : null;
+      if (pieces > MANY_PIECES) {
+        result = operation == Basic.EQUAL ? lookedUp(a, b) : masked(operation, a, b);
+      }
       if (result == null) {
         meter.charge(pieces);
         result = scratch.combine(operation, a, b);
@@ -310,6 +312,19 @@ public class ArithmeticBuilder {
       }
     }
     return result;
+  }
+
+  /** Null unless the result is 0 wherever one local is, which is far shorter than the other. */
+  private GroundTerm masked(Operation operation, GroundTerm a, GroundTerm b) {
+    if (StepFunctions.count(a) > StepFunctions.count(b)) {
+      return masked(operation, b, a);
+    }
+    return a instanceof Local mask
+            && b instanceof Local other
+            && mask.pieces() < other.pieces() / MANY_PIECES
+            && (operation == Basic.MULTIPLY || operation == Basic.MIN && other.min() >= 0)
+        ? scratch.under(mask, operation, other, meter)
+        : null;
   }
 
   /** Where a local equals a constant. Null until that local has been asked about many. */

@@ -166,6 +166,26 @@ public final class StepFunctions {
     return build(((Local) parts.getFirst().term()).process());
   }
 
+  /** Applies the operation where the mask is not 0. Elsewhere the result is 0. */
+  GroundTerm under(Local mask, Operation operation, Local other, Meter meter) {
+    size = 0;
+    for (int piece = mask.first(); piece <= mask.last(); piece++) {
+      long value = mask.values()[piece];
+      int state = piece == mask.first() ? 0 : mask.states()[piece];
+      if (value == 0) {
+        add(state, 0);
+        continue;
+      }
+      int first = other.pieceAt(state);
+      int next = first;
+      for (; state < mask.end(piece); state = other.end(next++)) {
+        add(state, operation.apply(value, other.values()[next]));
+      }
+      meter.charge(16L + next - first);
+    }
+    return build(mask.process());
+  }
+
   /** Applies the operation state by state. At least one of the terms is a local. */
   GroundTerm combine(Operation operation, GroundTerm a, GroundTerm b) {
     size = 0; // an earlier call may have overflowed half way
