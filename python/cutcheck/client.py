@@ -191,7 +191,7 @@ class Client:
 def _pack(tar, folder, name, above):
     """Leaves out, as the program does, a link that is no log and leads nowhere or back to a folder above it."""
     for entry in sorted(folder.iterdir()):
-        if re.search(r"\.(jsonl|ndjson|ldjson)|^manifest\.json$", entry.name, re.IGNORECASE):
+        if re.search(r"\.(jsonl|ndjson|ldjson)|^manifest\.json(\.|$)", entry.name, re.IGNORECASE):
             if entry.is_socket():  # tarfile would pass over it in silence.
                 raise OSError(f"{entry} is no file")
         elif entry.is_symlink() and (not entry.exists() or entry.resolve() in above):

@@ -63,6 +63,16 @@ class RunWarningsTest {
   }
 
   @Test
+  void norIsAManifestThatWasCompressedWithItsLogs() throws Exception {
+    for (String name : List.of("manifest.json.gz", "manifest.json.zst", "manifest.json.tmp")) {
+      Path run = Files.createTempDirectory(scratch, "run");
+      Files.writeString(run.resolve("a.jsonl"), LOG);
+      Files.writeString(run.resolve(name), "{\"processes\":{\"a\":1,\"missing\":1}}");
+      assertStrictExit(run, 2);
+    }
+  }
+
+  @Test
   void whatMacOsAddsIsPassedOver() throws Exception {
     Path run = Files.createDirectory(scratch.resolve("run"));
     Files.writeString(run.resolve("a.jsonl"), LOG);

@@ -145,7 +145,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     return name.contains(".jsonl")
         || name.contains(".ndjson")
         || name.contains(".ldjson")
-        || name.equals(Manifest.FILE);
+        || (name + ".").startsWith(Manifest.FILE + ".");
   }
 
   static void requireFew(List<Entry> entries) throws RejectedRun {

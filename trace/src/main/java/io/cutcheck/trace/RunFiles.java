@@ -169,7 +169,7 @@ final class RunFiles implements Closeable {
     String why =
         file.endsWith("/" + Manifest.FILE) || file.equals(Manifest.FILE)
             ? "a manifest lies beside the logs"
-            : file.toLowerCase(Locale.ROOT).endsWith(Manifest.FILE)
+            : (file.toLowerCase(Locale.ROOT) + ".").contains(Manifest.FILE + ".")
                 ? "a manifest's name is manifest.json, in lower case"
                 : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
     return "the file " + BadLogException.quote(file) + " is ignored: " + why;
