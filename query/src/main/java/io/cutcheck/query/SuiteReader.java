@@ -174,7 +174,12 @@ public final class SuiteReader {
       }
     }
     included.put(identity, below);
-    parameters.add(table("params", settings), identity, below);
+    Map<String, Object> params = table("params", settings);
+    // TOML takes a line below [params] for a parameter, and those files would never be asked.
+    if (!stored && String.valueOf(params.get("include")).contains(".toml")) {
+      throw new SuiteError("params: include belongs at the top of the file, before any [table]");
+    }
+    parameters.add(params, identity, below);
     for (Map.Entry<String, Object> entry : table("define", settings).entrySet()) {
       if (!(entry.getValue() instanceof String text)) {
         throw new SuiteError(

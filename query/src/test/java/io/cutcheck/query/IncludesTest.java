@@ -122,6 +122,7 @@ class IncludesTest {
           include = ['lib/base.toml'];[params];cap = 'x'          @ must be an integer
           include = ['lib/base.toml', 'lib/rival.toml']           @ disagree on low
           [a];query = 'lowest 1';include = ['lib/base.toml']      @ at the top of the file
+          [params];include = ['lib/base.toml'];[a];query = 'lowest 1' @ at the top of the file
           """)
   void oneFaultInAnyFileRefusesAll(String lines, String message) {
     assertThatThrownBy(() -> read(lines, Map.of()))
