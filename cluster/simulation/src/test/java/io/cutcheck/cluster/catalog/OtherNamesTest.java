@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
@@ -66,6 +67,18 @@ class OtherNamesTest {
     expire(first, "hn");
     client.run(client.upload(second, "other", "b", null, Map.of()));
     assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1, 0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("names")
+  void aStoredRunUnderBothNamesIsARejectionUntilTheSecondIsDeleted(String first, String second) {
+    client.run(client.upload(first, "b"));
+    client.run(client.upload(second, "b"));
+    client.run(client.upload(first, "b"));
+    client.run(client.upload(second, "b"));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1, 0));
+    client.run(new DeleteRun(client.now(), second));
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0, 0));
   }
 
   @Test

@@ -50,6 +50,12 @@ public final class MemberTable {
         tx,
         batch,
         new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
+    if (old == null) {
+      OtherNames.in(tx, MEMBERS, row, run.name())
+          .filter(other -> !other.equals(run.name()) && MEMBERS.has(tx, row.id(), other))
+          .findFirst()
+          .ifPresent(other -> Rejections.countedTwice(tx, upload, other));
+    }
   }
 
   /**
@@ -102,6 +108,7 @@ public final class MemberTable {
     MEMBERS.delete(tx, batch.id(), run);
     TagIndex.update(tx, run, indexed(old), Tags.NONE);
     BatchTable.put(tx, counting(batch, old, -1));
+    Rejections.forgetTwin(tx, batch, run);
   }
 
   private static Tags indexed(MemberRow member) {

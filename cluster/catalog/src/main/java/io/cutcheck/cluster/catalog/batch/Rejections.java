@@ -22,6 +22,7 @@ public final class Rejections {
 
   private static final int HASH_DIGITS = 16;
   private static final String LOST = "lost";
+  private static final String TWICE = "+twice";
 
   private Rejections() {}
 
@@ -88,6 +89,21 @@ public final class Rejections {
   static void replaced(Transaction tx, RunUpload upload) {
     String message = "other logs have replaced a run that did not pass; delete the batch";
     add(tx, upload.batch(), upload.run() + "+expired", problem("replaced", message), upload.time());
+  }
+
+  /**
+   * An upload without {@code qualify} gets the name that it asks for, though the batch has the run
+   * under its other name. That must not make up for a run that is missing.
+   */
+  static void countedTwice(Transaction tx, RunUpload upload, String other) {
+    String message = "the batch has this run as " + other + " too; delete the run " + upload.run();
+    add(tx, upload.batch(), upload.run() + TWICE, problem("twice", message), upload.time());
+  }
+
+  static void forgetTwin(Transaction tx, BatchRow batch, String run) {
+    if (batch.counts().rejected() > 0 && REJECTIONS.has(tx, batch.id(), run + TWICE)) {
+      remove(tx, batch.name(), run + TWICE);
+    }
   }
 
   public static void lost(Transaction tx, String batch, RunRow run) {
