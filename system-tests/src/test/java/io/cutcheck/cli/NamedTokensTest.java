@@ -128,6 +128,7 @@ class NamedTokensTest {
       }
     }
     send(1, "GET", "/v1/batches/pay-1/checks/pay-1/gate?since=shop-1", token, "").is(403);
+    send(1, "GET", "/v1/batches?since=2027-01-01", token, "").is(200);
     send(1, "PUT", "/v1/runs/pay-1?from=s3://logs/shop-1", token, "").is(403);
     send(1, "POST", "/v1/suites/pay-1/reports", token, "{\"runs\": [\"pay-1\", \"shop-1\"]}")
         .is(403);

@@ -46,7 +46,9 @@ record Caller(String name, Role role, Prefixes prefixes) {
     // An upload's route looks at its other names, since its batch must hear of a refusal.
     if (!UPLOADS.contains(route.method() + " " + route.pattern())) {
       inPath.forEach(this::requireOwn);
-      Stream.of("suite", "since").forEach(key -> call.parameter(key).ifPresent(this::requireOwn));
+      call.parameter("suite").ifPresent(this::requireOwn);
+      // In a listing it is a time, and elsewhere a batch.
+      call.parameter("since").filter(_ -> !inPath.isEmpty()).ifPresent(this::requireOwn);
     }
   }
 
