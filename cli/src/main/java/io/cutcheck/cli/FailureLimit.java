@@ -29,7 +29,7 @@ final class FailureLimit {
   @Option(
       names = "--max-failures",
       paramLabel = "N",
-      description = "Once N runs of the batch have failed, cancel the rest. It then never passes.")
+      description = "Once N runs of the batch have failed, send no more, and cancel the rest.")
   private Integer limit;
 
   private GateClient client;
@@ -81,8 +81,8 @@ final class FailureLimit {
       look();
     }
     if (reached) {
+      // A gate may excuse that. It then knows best whether runs or verdicts are missing.
       exit.add(ExitCode.UNEXPECTED);
-      exit.add(ExitCode.INCOMPLETE);
       err.printf(
           "cutcheck: %s has reached --max-failures %d, and the rest is cancelled%n",
           client.batch(), limit);

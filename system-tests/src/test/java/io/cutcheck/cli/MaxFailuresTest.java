@@ -72,6 +72,17 @@ class MaxFailuresTest {
     assertThat(team.submit("mon", "", "--max-failures=0").exit()).isEqualTo(2);
   }
 
+  @Test
+  void withNothingLeftToCancelTheGateAgreesWithTheDigest() throws Exception {
+    Team team = team("agrees");
+    team.night("mon", "x.");
+    team.night("tue", "x.");
+    Ran again = team.night("tue", "", "--max-failures=1");
+    assertThat(again.err()).contains("reached");
+    assertThat(again.exit()).isZero();
+    assertThat(team.command("digest", "agrees-tue", "--fail-on-new").exit()).isZero();
+  }
+
   private static Team team(String name) {
     return new Team(name, folder, List.of("--server=" + cluster.servers()));
   }
