@@ -38,9 +38,19 @@ final class DigestCommand extends ClientCommand {
 
   @Mixin private GateOptions options;
 
+  // As in ResultOptions: off because a warning can be a false alarm. Turn it on where this command
+  // is the gate of a night's shards. See journal/trying-the-gate.md.
+  @Option(
+      names = "--strict",
+      description = "With --fail-on-new: exit 2 on any warning, or verdict confirmed only in part.")
+  private boolean strict;
+
   @Override
   void run(ClusterClient cluster, PrintWriter out) throws IOException, InterruptedException {
     options.check(batch);
+    if (strict && !options.failOnNew()) {
+      throw new UsageError("cutcheck: --strict needs --fail-on-new");
+    }
     var client = new GateClient(cluster, batch, owner);
     JsonNode about = client.describe();
     List<String> suites =
@@ -78,7 +88,7 @@ final class DigestCommand extends ClientCommand {
     ExitCode all = ExitCode.OK;
     for (String name : suites) {
       var exit = new ExitTally();
-      out.println(gate.judge(name, options.reference(), false, exit).markdown());
+      out.println(gate.judge(name, options.reference(), strict, exit).markdown());
       all = all.and(exit.code());
     }
     gate.record(all, out);

@@ -29,6 +29,11 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
   }
 
   @Override
+  public void addStored(RunResult result) {
+    attachment.addUnawaited(result.run());
+  }
+
+  @Override
   public void addGate(GateAnswer gate) {
     attachment.addGate(gate.digest());
   }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,28 +22,34 @@ import java.util.Optional;
 /**
  * Results for CI servers: a test suite for each run, a test case for each query. Whatever would not
  * exit 0 is a failure or an error. Skipped are only a failure that the gate excuses and, without a
- * gate, the runs that a short batch lacks.
+ * gate, the runs that a short batch lacks or that were not waited for.
  */
 final class JUnitXmlOutput implements ResultPrinter.Sink {
   private static final String UNREACHED = "never held, expected sometimes";
 
+  private final Path path;
   private final Writer file;
   private final boolean strict;
   private final JUnitCases cases;
   private List<Coverage.Count> coverage = List.of();
   private GateAnswer gate;
+  private int unawaited;
   private Optional<String> shortfall = Optional.empty();
 
-  /** For so many verdicts in all. It opens the file at once, so that a bad path fails first. */
+  /**
+   * For so many verdicts in all. It opens the file at once, so that a bad path fails first. What
+   * that says stays until the end, in case the command is killed.
+   */
   JUnitXmlOutput(Path path, boolean strict, long verdicts) throws IOException {
-    this.file = Files.newBufferedWriter(path);
+    this.path = path;
+    this.file = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     this.strict = strict;
     this.cases = new JUnitCases(verdicts);
   }
 
   /** Leaves a file that says that no run was checked. */
   static void writeUnchecked(Path path) throws IOException {
-    String text = "cutcheck stopped before its first run";
+    String text = "cutcheck stopped before it had written its results";
     try (Writer file = Files.newBufferedWriter(path)) {
       JUnitXmlWriter.write(List.of(ofAll("cutcheck", ExitCode.FAILED, "not checked", text)), file);
     }
@@ -70,6 +77,11 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
         report.verdicts().forEach(verdict -> cases.add(caseOf(result.run(), verdict).from(origin)));
       }
     }
+  }
+
+  @Override
+  public void addStored(RunResult result) {
+    unawaited++;
   }
 
   @Override
@@ -129,11 +141,18 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
       all.replaceAll(this::judged);
     }
     shortfall.map(this::missingRuns).ifPresent(all::add);
+    if (unawaited > 0) {
+      String why = "without --wait, there is no verdict on " + TextFormat.count(unawaited, "run");
+      all.add(ofAll("verdicts", ExitCode.OK, "not waited for", why).excusedBy(why));
+    }
     // What other commands have sent to the batch counts too.
     if (code != ExitCode.OK && all.stream().allMatch(it -> it.code().compareTo(code) < 0)) {
       all.add(ofAll("cutcheck", code, "exit code " + code.number(), reason()));
     }
     try (file) {
+      if (Files.isRegularFile(path)) {
+        Files.writeString(path, "");
+      }
       JUnitXmlWriter.write(all, file);
     }
   }

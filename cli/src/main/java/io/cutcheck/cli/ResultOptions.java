@@ -59,16 +59,30 @@ final class ResultOptions {
         || Stream.of(words).anyMatch(Set.of("-h", "--help")::contains)) {
       return;
     }
+    List<Path> inputs = new ArrayList<>();
     for (Path junit : files("--junit", words)) {
-      if (Files.isRegularFile(junit) || Files.notExists(junit)) {
+      if (isInput(junit)) {
+        inputs.add(junit);
+      } else if (Files.isRegularFile(junit) || Files.notExists(junit)) {
         JUnitXmlOutput.writeUnchecked(junit);
       }
     }
     for (Path html : files("--html", words)) {
-      if (Files.isRegularFile(html)) {
+      if (isInput(html)) {
+        inputs.add(html);
+      } else if (Files.isRegularFile(html)) {
         Files.writeString(html, "");
       }
     }
+    if (!inputs.isEmpty()) {
+      throw new UsageError(
+          inputs.getFirst() + ": would be overwritten; give --junit or --html a file of its own");
+    }
+  }
+
+  /** As in {@code --html night/*.tar}, which would destroy the first run and pass without it. */
+  private static boolean isInput(Path file) {
+    return Files.isRegularFile(file) && file.toString().matches("(?is).*\\.(tar|toml)");
   }
 
   /** Without a name that the locale has garbled, which is some other file's. */

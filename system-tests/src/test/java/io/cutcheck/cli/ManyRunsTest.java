@@ -224,6 +224,37 @@ class ManyRunsTest {
   }
 
   @Test
+  void withoutWaitTheFilesOfResultsSayThatTheyHaveNone() throws Exception {
+    var team = new Team("unawaited", folder, List.of("--server", cluster.servers()));
+    Path junit = folder.resolve("unawaited.xml");
+    Path html = folder.resolve("unawaited.html");
+    Path run = team.runs("x").getFirst();
+
+    Ran ran =
+        team.command("submit", run, "--suite", team.suite(), "--junit", junit, "--html", html);
+
+    assertThat(ran.exit()).isZero();
+    assertThat(junit).content().contains("<skipped", "no verdict on 1 run");
+    assertThat(html).content().contains("submitted without --wait");
+  }
+
+  @Test
+  void theDigestKnowsWhatAStrictGateSays() throws Exception {
+    var team = new Team("strict", folder, List.of("--server", cluster.servers()));
+    Path run = team.runs(".").getFirst();
+    Files.writeString(run.resolve("b.jsonl.tmp"), "");
+
+    assertThat(team.night("mon", "", run, "--strict").exit()).isEqualTo(2);
+
+    Ran lax = team.command("digest", "strict-mon", "--fail-on-new");
+    assertThat(lax.exit()).isZero();
+    assertThat(lax.out()).contains("with --strict it exits with 2");
+    Ran strict = team.command("digest", "strict-mon", "--fail-on-new", "--strict");
+    assertThat(strict.exit()).isEqualTo(2);
+    assertThat(strict.err()).contains("without a warning");
+  }
+
+  @Test
   void aRunCountsOnceInHoweverManyFormsItIsSaved() throws Exception {
     Path night = folder.resolve("forms");
     Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));

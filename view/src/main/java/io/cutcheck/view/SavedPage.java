@@ -144,6 +144,11 @@ public final class SavedPage {
     accumulator.addWithout(BatchDigest.Kind.UNCHECKED, "cutcheck failed on it", run);
   }
 
+  /** A cluster has this run, and nobody waited for its verdicts. */
+  public void addUnawaited(String run) {
+    accumulator.addWithout(BatchDigest.Kind.UNCHECKED, "submitted without --wait", run);
+  }
+
   private boolean isNovel(Report report) {
     boolean found = false;
     for (Verdict verdict : report.verdicts()) {

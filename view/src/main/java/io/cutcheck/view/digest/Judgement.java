@@ -28,6 +28,6 @@ public record Judgement(
 
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public String message() {
-    return state.inWords();
+    return state.inWords() + (doubted && exit() == 0 ? "; with --strict it exits with 2" : "");
   }
 }
