@@ -131,4 +131,34 @@ A fourth newcomer, on three secure nodes that shared two cores. It read the gate
 | `submit` of legal runs got 413 and spoilt its batch, on a node with a low `--max-log-bytes` | the limit on one run was applied to the call. An old test showed it, but only on two cores, where calls are larger |
 | webhooks and a batch's lists named foreign runs | each answer hid names by itself. Now one filter does, on the way out |
 
-**Left as it is:** with no RUN, `--max-failures` and a gate that excuses every failure exit with 3, though the digest passes if nothing was left to cancel. Otherwise the exit code would depend on timing.
+**Left as it is:** with no RUN, `--max-failures` and a gate that excuses every failure exit with 3, though the digest passes if nothing was left to cancel. Otherwise the exit code would depend on timing. The fifth attempt mended that.
+
+## The fifth attempt
+
+A fifth newcomer followed the manual, and then tried plain mistakes. The clusters had one node, but for three secure ones that ran the commands of [teams.md](../docs/teams.md).
+
+| on what | how much |
+| --- | --- |
+| shards, retries, empty options, `--only`, `sometimes`, `--strict` | about 45 commands |
+| expiry beside rejections, drafts and late shards; a killed and a cancelled `submit` | about 40 commands |
+| odd folders, each through `check` and five ways of `submit`, which always agreed | 54 |
+| suites as editors save them, and with lines in the wrong place | 17 |
+| the same HTTP calls to 2.1 and to this version, compared by status and keys; 2.1's client against this cluster | about 70 calls, 16 commands |
+
+| what went wrong | cause |
+| --- | --- |
+| after `gzip run/*`, a run that lacked a whole log passed, even with `--strict` | `manifest.json.gz` was no manifest, and earned no warning |
+| a suite passed without its included questions | TOML takes an `include` below `[params]` for a parameter. Only one that names a `.toml` is refused, so a real parameter of that name stays legal |
+| `check --html night/*.tar` overwrote the first run, and passed without it | the option took the next word. Folders were safe only because they can't be written |
+| two runs counted as three, when `seed-0@B` was sent again by a plain `PUT` after its bare name had become free | only expired members knew their other name. The contract gives that `PUT` its name, so the batch gets a rejection. To count both as one would have needed a further count in each batch's row |
+| the saved page and the digest said "the gate exits with 0" of a gate that `--strict` had failed; `digest` had no `--strict` | only the command knew the option. The node's sentence now gives both codes. To remember it with the gate would have failed `recheck` and `submit` for readers who did not ask for it |
+| without `--wait`, the JUnit file and the saved page were empty, with no failure and no hint | stored runs were not passed on to them |
+| a killed command left a JUnit file of no bytes | opening it erased the one that said "not checked" |
+| with no RUN, `--max-failures` gave 3 where the digest passed | the command added that code by itself. The gate already knows of a stop and of each cancelled verdict |
+| `list batches --since DATE` got 403 with a team's token | the date was taken for a batch's name |
+
+**Left as it is:**
+
+- Between commands, any upload of a rejected run's name mends it. That is what 2.1's manual promises, and the repair of a cut-off run has other bytes by its nature, so nothing tells it from a namesake. Tags can't either, since a second attempt may have others. With `--runs` such a batch is short.
+- 2.1's `digest --fail-on-new` passes a short batch. The changelog says so.
+- A `sometimes` that no run of a short batch has reached gives 1 and not 3.

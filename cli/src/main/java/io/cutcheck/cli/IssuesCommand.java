@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     customSynopsis = "cutcheck issues SUITE --server URL[,URL...] [OPTIONS]",
     sortOptions = false,
     footerHeading = "%nExample:%n",
-    footer = "  cutcheck issues nightly --server http://a:7700 --mute 1f0c9a33 --note 'PAY-412'")
+    footer = "  cutcheck issues nightly --server URL --mute 1f0c9a33 --note 'PAY-412'")
 final class IssuesCommand extends ClientCommand {
   @Parameters(paramLabel = "SUITE", description = "A stored suite's name.")
   private String suite;

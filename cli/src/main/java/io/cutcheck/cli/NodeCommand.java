@@ -39,8 +39,8 @@ import picocli.CommandLine.TypeConversionException;
     footerHeading = "%nExamples:%n",
     footer = {
       "  cutcheck node --data /var/lib/cutcheck --copies 1",
-      "  cutcheck node --data /var/lib/cutcheck --host a.example --credentials secrets/ \\",
-      "    --keepers a.example:7800,b.example:7800,c.example:7800"
+      "  cutcheck node --data /var/lib/cutcheck --host a.example \\",
+      "    --credentials secrets/ --keepers a.example,b.example,c.example"
     })
 final class NodeCommand implements Callable<Integer> {
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";

@@ -45,9 +45,9 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     footerHeading = "%nExamples:%n",
     footer = {
-      "  cutcheck submit night/* --server http://a:7700,http://b:7700 --suite suite.toml \\",
-      "    --batch 2027-01-04 --wait",
-      "  cutcheck submit --server http://a:7700 --suite new.toml --batch 2027-01-04 --wait",
+      "  cutcheck submit night/* --server http://a:7700,http://b:7700 \\",
+      "    --suite suite.toml --batch 2027-01-04 --wait",
+      "  cutcheck submit --server http://a:7700 --suite new.toml --batch mon --wait",
       "",
       "With no RUN, the suite is asked of the runs that the batch already has."
     })
