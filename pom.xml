@@ -265,8 +265,12 @@
               <goal>exec</goal>
             </goals>
             <configuration>
-              <executable>java</executable>
-              <commandlineArgs>scripts/Format.java target/dependency/formatter.jar ${format.flags}</commandlineArgs>
+              <!-- A Maven that runs on JDK 25 selects no toolchain, and the PATH's java may be older. -->
+              <executable>bash</executable>
+              <arguments>
+                <argument>-c</argument>
+                <argument>"$(CUTCHECK_PRINT=jdk bash cutcheck)/bin/java" scripts/Format.java target/dependency/formatter.jar ${format.flags}</argument>
+              </arguments>
             </configuration>
           </execution>
         </executions>
