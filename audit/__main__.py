@@ -87,7 +87,7 @@ def run(options):
                 if options.zones:
                     injector.survey_zones()
                 if first_half:
-                    injector.run(kinds, len(kinds) if options.faults is None else options.faults, overlay=not options.short)
+                    injector.run(kinds, options.faults, overlay=not options.short)
                 if first_half and not options.no_attacks:
                     attacks.attack(hosts, api, options.short)
                 if second_half and not options.no_attacks:
@@ -104,7 +104,7 @@ def run(options):
             with contextlib.suppress(lab.Stuck):
                 with load:
                     time.sleep(5)
-                    injector.run(recovery, injector.count + len(recovery), overlay=False)
+                    injector.run(recovery, None, overlay=False)
                 injector.restore("after the last fault")
             read_back()
         if options.expiry:
@@ -202,7 +202,7 @@ OPTIONS = {
     "--seed": dict(type=int, default=1),
     "--cutcheck": dict(type=lambda name: Path(name).resolve(), default=CUTCHECK, help="the launcher"),
     "--short": dict(action="store_true", help="three nodes and five faults; times are reported but not judged, and more is excused"),
-    "--faults": dict(type=int, help="how many (default: as many as there are kinds)"),
+    "--faults": dict(type=int, help="how many, with those that are laid over others (default: the whole deck, once)"),
     "--kinds": dict(nargs="+", choices=EVERY_KIND, metavar="KIND", help="only these: " + " ".join(EVERY_KIND)),
     "--only": dict(nargs="+", choices=races.KINDS, metavar="KIND", help="only these faults: " + " ".join(races.KINDS)),
     "--skip": dict(nargs="+", choices=races.KINDS, metavar="KIND", default=[]),

@@ -54,10 +54,11 @@ class Faults:
         return Api(self.lab.transport, self.clients.corpus, self.lab.record)
 
     def run(self, kinds, count, overlay):
-        """Goes through the kinds, shuffled, again and again, until there have been `count` faults."""
-        plan, deck = random.Random(self.seed), []
+        """Goes through the kinds, shuffled, again and again, until there have been `count` faults with the overlaid ones. With no count, once."""
+        plan = random.Random(self.seed)
+        deck = plan.sample(kinds, len(kinds))
         with ThreadPoolExecutor(1) as beside:
-            while self.count < count:
+            while deck if count is None else self.count < count:
                 deck = deck or plan.sample(kinds, len(kinds))
                 kind, (first, second) = deck.pop(), plan.sample(self.lab.machines, 2)
                 self._overlaid = overlay and kind in self.may_be_overlaid and plan.random() < 0.6
