@@ -167,9 +167,9 @@ public final class JobStealer {
    * it in line and unchanged, since at one it may be just about to start.
    */
   private void lookAtLoneJob(List<String> nodes, List<Long> lengths) throws Unavailable {
-    // Nearly every first look finds a job that is under way, and a large cluster has many lookers.
-    Duration rarer = peers.pace(Duration.ZERO).multipliedBy(loneJob == null ? 3 : 0);
-    if (!tasks.clock().hasElapsed(LOOK_AT_LONE_JOBS_EVERY.plus(rarer), lookedAtLoneJobAtNanos)) {
+    Duration pause =
+        loneJob == null ? peers.slowPace(LOOK_AT_LONE_JOBS_EVERY) : LOOK_AT_LONE_JOBS_EVERY;
+    if (!tasks.clock().hasElapsed(pause, lookedAtLoneJobAtNanos)) {
       return;
     }
     lookedAtLoneJobAtNanos = tasks.clock().nanoTime();

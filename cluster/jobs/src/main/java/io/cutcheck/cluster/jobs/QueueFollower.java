@@ -90,7 +90,7 @@ final class QueueFollower {
   }
 
   private void readArrivals() throws Unavailable, InterruptedException {
-    tasks.clock().await(peers.pace(COUNT_EVERY), mayHaveArrivals::tryAcquire);
+    tasks.clock().await(peers.slowPace(COUNT_EVERY), mayHaveArrivals::tryAcquire);
     boolean isUpToDate = false;
     try {
       startOverIfSomeAreMissing();
@@ -112,7 +112,7 @@ final class QueueFollower {
 
   /** A forced rebuild can bring back jobs that this node has long finished. */
   private void startOverIfSomeAreMissing() throws Unavailable {
-    if (hasSeenAll && tasks.clock().hasElapsed(peers.pace(COUNT_EVERY), countedAtNanos)) {
+    if (hasSeenAll && tasks.clock().hasElapsed(peers.slowPace(COUNT_EVERY), countedAtNanos)) {
       if (catalog.readRecent(new QueueQueries.Lengths(List.of(node))).getFirst()
           > held.getAsInt()) {
         lastSeen.clear();

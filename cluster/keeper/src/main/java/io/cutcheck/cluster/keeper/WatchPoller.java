@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
 final class WatchPoller {
   private static final Duration SHORTEST_POLL = Duration.ofSeconds(1);
   private static final Duration POLL_A_MEMBER = Duration.ofMillis(4);
+  private static final Duration A_CLIENTS_WAIT = Duration.ofMinutes(1);
   private static final Duration GRACE = Duration.ofSeconds(2);
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(5);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(100);
@@ -32,9 +33,11 @@ final class WatchPoller {
   private static final class Watcher {
     private final Key prefix;
     private final Runnable listener;
+    private final long madeAtNanos;
     private long since;
 
-    Watcher(Key prefix, Runnable listener, long since) {
+    Watcher(Key prefix, Runnable listener, long since, long madeAtNanos) {
+      this.madeAtNanos = madeAtNanos;
       this.prefix = prefix;
       this.listener = listener;
       this.since = since;
@@ -66,7 +69,7 @@ final class WatchPoller {
   }
 
   Catalog.Watch watch(Key prefix, Runnable listener) {
-    var watcher = new Watcher(prefix, listener, heard.position());
+    var watcher = new Watcher(prefix, listener, heard.position(), context.clock().nanoTime());
     synchronized (watchers) {
       watchers.add(watcher);
       hasNewWatchers = true;
@@ -156,7 +159,9 @@ final class WatchPoller {
     }
     boolean waits = trouble == null && keeper == answering;
     Duration usual = POLL_A_MEMBER.multipliedBy(context.peers().all().size());
-    Duration wait = waits ? Collections.max(List.of(SHORTEST_POLL, usual)) : Duration.ZERO;
+    Duration longest =
+        context.peers().isLarge() && !mayBeAwaited(asked) ? usual.multipliedBy(2) : usual;
+    Duration wait = waits ? Collections.max(List.of(SHORTEST_POLL, longest)) : Duration.ZERO;
     var poll =
         new LogCall.Poll(
             heard.caller(),
@@ -183,6 +188,12 @@ final class WatchPoller {
     }
     answering = keeper;
     tell(asked, answer.resultNow());
+  }
+
+  /** A client's wait has a watch of its own. Without one, a silent keeper can be found later. */
+  private boolean mayBeAwaited(List<Watcher> asked) {
+    return asked.stream()
+        .anyMatch(it -> !context.clock().hasElapsed(A_CLIENTS_WAIT, it.madeAtNanos));
   }
 
   private void send(Upstream keeper, LogCall.Poll poll, CompletableFuture<LogCall.News> answer)

@@ -136,6 +136,11 @@ public final class Peers {
     return shared.compareTo(usual) > 0 ? shared : usual;
   }
 
+  /** The same for a call that nearly always finds nothing, of which they make a third as many. */
+  public Duration slowPace(Duration usual) {
+    return Collections.max(List.of(usual, pace(Duration.ZERO).multipliedBy(3)));
+  }
+
   /** Spreads the calls with which all nodes of a large cluster would answer the same news. */
   public void stagger() throws InterruptedException {
     if (isLarge()) {
@@ -428,7 +433,7 @@ public final class Peers {
       waiting.put(answered, peer.id());
       long start = clock.nanoTime();
       // A large cluster's long polls take longer, and must not each end in a knock.
-      Duration knockAfter = KNOCK_WHILE_WAITING.plus(pace(Duration.ZERO).dividedBy(4));
+      Duration knockAfter = KNOCK_WHILE_WAITING.plus(pace(Duration.ZERO).dividedBy(2));
       boolean knocking = false;
       Duration wait = impatient || called.isEmpty() ? BEAT : knockAfter;
       for (; !ended.get() && !answer.isDone(); wait = BEAT) {

@@ -88,7 +88,7 @@ final class Collector {
       for (; onDuty.getAsBoolean(); tasks.clock().sleep(views.peers().pace(BETWEEN_ROUNDS))) {
         changes.drainPermits();
         if (collect()) {
-          tasks.clock().<Boolean>await(WHILE_IDLE, changes::tryAcquire);
+          tasks.clock().<Boolean>await(views.peers().slowPace(WHILE_IDLE), changes::tryAcquire);
         } else {
           tasks.clock().sleep(WHILE_WAITING);
         }

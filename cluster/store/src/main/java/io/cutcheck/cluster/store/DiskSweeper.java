@@ -56,7 +56,7 @@ final class DiskSweeper {
             Duration rest =
                 views
                     .peers()
-                    .pace(SHORTEST_REST)
+                    .slowPace(SHORTEST_REST)
                     .plus(REST_A_RUN.multipliedBy(disk.folders().runs()));
             tasks.clock().sleep(Collections.min(List.of(rest, longestRest)));
           }
