@@ -30,6 +30,7 @@ final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_FAILURE = 250;
   private static final int LONGEST_MILLIS = 8000;
   private static final int PROBE_MILLIS = 250;
+  private static final int LONE_SERVERS_ATTEMPT_MILLIS = 2000;
 
   private enum Reaction {
     NONE,
@@ -119,10 +120,16 @@ final class ReconnectBackoff implements HostProvider {
     ended.countDown();
   }
 
-  /** An attempt gets the session's time divided by this. A fifth is short for a busy handshake. */
+  /**
+   * An attempt gets the session's time divided by this. A fifth is short for a busy handshake. A
+   * lone server must not get it all: with TLS the client can miss that one in an election has hung
+   * up at once.
+   */
   @Override
   public int size() {
-    return Math.min(3, servers.size());
+    return servers.size() == 1
+        ? Math.max(1, sessionMillis / LONE_SERVERS_ATTEMPT_MILLIS)
+        : Math.min(3, servers.size());
   }
 
   @Override

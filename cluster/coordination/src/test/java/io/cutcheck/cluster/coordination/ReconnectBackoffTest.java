@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.zookeeper.client.StaticHostProvider;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.junit.jupiter.api.Test;
 
 class ReconnectBackoffTest {
@@ -50,6 +51,22 @@ class ReconnectBackoffTest {
       assertThat(nextPorts(backoff))
           .filteredOn(port -> port == frozen.getLocalPort())
           .hasSizeLessThan(3);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("try")
+  void anAttemptThatALoneServerNeverAnswersIsRepeatedWithinTheSession() throws Exception {
+    try (var mute = new ServerSocket(0, 50, HERE)) {
+      mute.setSoTimeout(60_000);
+      String address = HERE.getHostAddress() + ":" + mute.getLocalPort();
+      try (var _ =
+              new PersistentSession(
+                  address, 120_000, _ -> {}, new ZKClientConfig(), () -> 1, false);
+          var first = mute.accept();
+          var second = mute.accept()) {
+        assertThat(second.getPort()).isNotEqualTo(first.getPort());
+      }
     }
   }
 
