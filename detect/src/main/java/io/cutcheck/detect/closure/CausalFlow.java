@@ -52,7 +52,9 @@ final class CausalFlow {
     this.events = box.order.events();
     this.payments = new Payments(box, sum);
     this.meter = meter;
-    this.visitsLeft = MANY_VISITS + (long) VISITS_PER_EVENT * box.size;
+    // A few long searches take most of the visits, and a short box may have them all.
+    this.visitsLeft =
+        MANY_VISITS + Math.max((long) VISITS_PER_EVENT * box.size, box.order.openCount() / 2);
     this.isReached = new BitSet();
     isReached.set(events.count()); // or clearing a bit would look for the last that is set
   }
