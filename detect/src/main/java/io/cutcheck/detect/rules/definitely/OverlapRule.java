@@ -54,7 +54,7 @@ public enum OverlapRule implements Rule<DefinitelyGoal> {
           ? decide(goal.formula(), goal, context)
           : Optional.empty();
     }
-    if (this != OF_A_DISJUNCT) {
+    if (this == AS_AT_A_TRUE_CUT || this == AS_AT_RARE_EVENTS) {
       Function<int[], Optional<Conclusion>> attempt =
           cut ->
               decide(asAt(cut, goal.formula(), context), goal, context)
