@@ -35,10 +35,32 @@ record ComparisonForms(ReadBuilder reads) {
           isOnLeft ? -constant : constant);
     }
     // A table can be hashed by one side of "a == b + 1", but by no side of "a - b == 1".
-    boolean isOneSided = left instanceof Constant || right instanceof Constant;
+    boolean isOneSided = isNumber(left) || isNumber(right);
+    if (gap.fits() && isOneSided && withoutMargin(relation, constant) instanceof Relation other) {
+      gap.add(new Constant(-constant), BigInteger.ONE);
+      return plain(other, gap.side(1), gap.side(-1));
+    }
     return gap.fits() && isOneSided && (constant == 0 || converse(relation) == relation)
         ? plain(relation, gap.side(1), gap.side(-1))
         : plain(relation, left, right);
+  }
+
+  private static boolean isNumber(JoinFormula side) {
+    return Combination.difference(side, Constant.FALSE).parts().isEmpty();
+  }
+
+  /**
+   * For integers, {@code x - 1 >= 0} is {@code x > 0}. Null if no relation makes up for the
+   * constant.
+   */
+  private static Relation withoutMargin(Relation relation, long constant) {
+    return switch (relation) {
+      case AT_LEAST -> constant == -1 ? Relation.GREATER : null;
+      case LESS -> constant == -1 ? Relation.AT_MOST : null;
+      case GREATER -> constant == 1 ? Relation.AT_LEAST : null;
+      case AT_MOST -> constant == 1 ? Relation.LESS : null;
+      case EQUAL, NOT_EQUAL -> null;
+    };
   }
 
   private JoinFormula bounded(Relation relation, JoinFormula value, long bound) {
