@@ -71,6 +71,22 @@ class LookupsByValueTest {
   }
 
   @Test
+  void theAgeOfAKeyIsComparedWithoutAStepForEachTick() {
+    StringBuilder log = new StringBuilder();
+    for (int event = 1; event <= 120; event++) {
+      String since =
+          event % 20 == 0 ? "\"k%d\":%s".formatted(event % 3, event == 80 ? "null" : event) : "";
+      log.append("{\"set\":{\"now\":%d,\"since\":{%s}}}\n".formatted(event, since));
+    }
+    List<String> ages =
+        Stream.of("<", "<=", ">", ">=", "==")
+            .map("count(p.now - p.since[k] %s 3N for p in procs for k in p.since) == 1"::formatted)
+            .toList();
+    NormalFormsTest.compare(
+        new RandomRun("a clock", Map.of("a.jsonl", log.toString())), atEachBound(ages));
+  }
+
+  @Test
   void manyProcessesAreGroupedByTheirChangingValues() {
     List<String> crowds =
         List.of(

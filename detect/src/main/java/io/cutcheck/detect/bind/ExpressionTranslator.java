@@ -168,6 +168,16 @@ final class ExpressionTranslator {
                 ? formulas.compare(relation, one.get(), other.get())
                 : formulas.compare(relation, sink.drain(terms.minus(one.get(), other.get())), 0);
       }
+      case Expr.Comparison(
+              Relation relation,
+              Expr.Arithmetic(var operator, Expr now, Expr.MapEntry since, _),
+              Expr.IntegerLiteral limit,
+              _)
+          when operator == Expr.Operator.SUBTRACT -> {
+        Supplier<Term> clock = term(now);
+        Supplier<Term> start = term(since);
+        yield () -> formulas.compareDifference(relation, clock.get(), start.get(), limit.value());
+      }
       case Expr.Comparison comparison -> {
         Supplier<Term> left = operand(comparison.left(), comparison.right());
         Supplier<Term> right = operand(comparison.right(), comparison.left());

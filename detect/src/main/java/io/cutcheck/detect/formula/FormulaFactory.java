@@ -95,6 +95,17 @@ public final class FormulaFactory {
     return new Compare(relation, left, right);
   }
 
+  /**
+   * As in a key's age. The difference would have a step for each of the clock's, and the sum has
+   * few.
+   */
+  public Formula compareDifference(Relation relation, Term clock, Term start, long limit) {
+    Term bound = new Term.Constant(limit);
+    return LocalArithmetic.canCombine(clock, start) && terms.areModest(start, bound)
+        ? compare(relation, clock, terms.plus(start, bound))
+        : compare(relation, terms.minus(clock, start), bound);
+  }
+
   public Formula not(Formula formula) {
     return switch (formula) {
       case Truth(boolean value) -> truth(!value);

@@ -134,6 +134,9 @@ final class LocalArithmetic {
               || operation == Operation.LEAST && many.range().least() >= 0)) {
         return skippingZeros(operation, few, many);
       }
+      if (left.size() / SMALL > steps.size() && operation.isComparison() && left.neverFalls()) {
+        return crossings(operation, left, steps);
+      }
       meter.charge(left.size() + steps.size());
       return left.with(steps, operation, builder);
     }
@@ -160,6 +163,23 @@ final class LocalArithmetic {
     }
     meter.charge((long) SMALL * few.size() + visited);
     return builder.build();
+  }
+
+  /**
+   * Compares a function that never falls with each value of a far shorter one, by binary search.
+   */
+  private StepFunction crossings(Operation comparison, StepFunction rising, StepFunction few) {
+    meter.charge((long) SMALL * few.size());
+    var result = new StepFunction.Builder().start(few.process(), 3 * few.size());
+    for (int step = 0; step < few.size(); step++) {
+      StepFunction holds = rising.comparedWith(few.value(step), comparison, builder);
+      for (int state = few.start(step);
+          state < few.end(step);
+          state = holds.end(holds.stepAt(state))) {
+        result.set(state, holds.valueAt(state));
+      }
+    }
+    return result.build();
   }
 
   private static boolean isThreshold(Operation operation, StepFunction left, Term right) {

@@ -183,6 +183,8 @@ public final class Grounding {
         Template operand = compile(it.operand(), scope);
         yield () -> states.apply(it.function(), operand.term());
       }
+      case JoinFormula.Operation it when boundsAnAge(it, 0) || boundsAnAge(it, 1) ->
+          age(it, boundsAnAge(it, 0) ? 0 : 1, scope);
       case JoinFormula.Operation it -> operation(it.operator(), compileAll(it.operands(), scope));
       case Aggregate it ->
           Optional.of(it)
@@ -190,6 +192,32 @@ public final class Grounding {
               .flatMap(_ -> GroupsByValue.of(this, it))
               .orElseGet(() -> AggregateExpansion.of(this, it, scope));
       default -> throw new IllegalArgumentException("no query is translated into " + formula);
+    };
+  }
+
+  /** Whether this side is a variable less an entry of the same state, and the other a number. */
+  private static boolean boundsAnAge(JoinFormula.Operation it, int side) {
+    return (it.operator() == Operator.LESS || it.operator() == Operator.AT_MOST)
+        && it.operands().get(1 - side) instanceof JoinFormula.Constant(long limit)
+        && it.operands().get(side) instanceof JoinFormula.Operation age
+        && age.operator() == Operator.SUBTRACT
+        && age.operands().getFirst() instanceof Read clock
+        && age.operands().getLast() instanceof Read start
+        && start.isEntry()
+        && start.state().equals(clock.state())
+        && Math.abs((double) limit) + start.table().greatest - start.table().least < 0x1p62;
+  }
+
+  /** The limit is added to the entry, which changes far less often than the difference. */
+  private Template age(JoinFormula.Operation it, int side, Set<Name> scope) {
+    Template[] reads = compileAll(it.operands().get(side).operands(), scope);
+    long limit = ((JoinFormula.Constant) it.operands().get(1 - side)).value();
+    return () -> {
+      GroundTerm clock = reads[0].term();
+      GroundTerm deadline = terms.sum(limit, List.of(new Part(1, reads[1].term())));
+      return side == 0
+          ? apply(it.operator(), clock, deadline)
+          : apply(it.operator(), deadline, clock);
     };
   }
 

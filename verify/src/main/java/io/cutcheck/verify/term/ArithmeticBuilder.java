@@ -300,7 +300,10 @@ public class ArithmeticBuilder {
     GroundTerm result = key == null ? null : combined.get(key);
     if (result == null) {
       if (pieces > MANY_PIECES) {
-        result = operation == Basic.EQUAL ? lookedUp(a, b) : masked(operation, a, b);
+        result =
+            operation == Basic.EQUAL
+                ? lookedUp(a, b)
+                : operation == Basic.AT_LEAST ? valueByValue(a, b) : masked(operation, a, b);
       }
       if (result == null) {
         meter.charge(pieces);
@@ -325,6 +328,24 @@ public class ArithmeticBuilder {
             && (operation == Basic.MULTIPLY || operation == Basic.MIN && other.min() >= 0)
         ? scratch.under(mask, operation, other, meter)
         : null;
+  }
+
+  /** Where one local is at least another. Null unless one is far longer, and never turns. */
+  private GroundTerm valueByValue(GroundTerm a, GroundTerm b) {
+    if (!(a instanceof Local left && b instanceof Local right)) {
+      return null;
+    }
+    Local few = left.pieces() < right.pieces() ? left : right;
+    Local many = few == left ? right : left;
+    return few.pieces() >= many.pieces() / MANY_PIECES || turningPoints(many).length > 2
+        ? null
+        : new StepFunctions()
+            .select(
+                few,
+                value ->
+                    few == left
+                        ? combine(Basic.AT_LEAST, new Constant(value), many)
+                        : combine(Basic.AT_LEAST, many, new Constant(value)));
   }
 
   /** Where a local equals a constant. Null until that local has been asked about many. */
