@@ -1,15 +1,15 @@
 # Lockstep, and lookups by value: what five more systems showed
 
 **Problem.** After [boxes](boxes.md), about one hard new question in six was still `incomplete`, unconfirmed or far too slow. I wrote small simulators of five systems that are unlike ours: a lock service, sagas,
-gossip with a counter CRDT, chain replication, and rate limits. Then I wrote 264 questions in three rounds, each round before trying it, and mended between rounds.
+gossip with a counter CRDT, chain replication, and rate limits. Then I wrote 267 questions in three rounds, each round before trying it, and mended between rounds.
 
 Unless it says otherwise, a figure is of one healthy run of 600,000 events and 48 to 256 processes. The machine was overloaded and each JVM was cold, so costs are steps, in millions, as engine + checker.
 
 | round | questions | `incomplete`, or cancelled after 5 or 6 s of CPU |
 | --- | --- | --- |
-| any shape | 160 | R1 |
-| invariants that hold by design | 77 | R2 |
-| mostly neighbours of what had been mended | 30 | R3 |
+| any shape | 160 | 35 |
+| invariants that hold by design | 77 | 18 |
+| mostly neighbours of what had been mended | 30 | 4 |
 
 **So the rate hardly fell from the first round to the second: each round finds new families.** The third says only that the cures carry over to similar questions.
 
@@ -54,13 +54,11 @@ It decides nothing where replicas converge by different steps, as when the last 
 | no induction on a wide maximum | the spread of each entry | 369 + 35 | 69 + 35 |
 
 On new runs of 2 million events, 24 of the mended questions were all decided and confirmed, in 0.4 to 9.5 s each. Of the 449 questions of the older suites, these changes made one much cheaper, and none much dearer.
-The three modules grew by about LINES lines.
+The three modules grew by about 2,400 lines.
 
 ## Spellings
 
 The witness's evaluator now takes `count(a.op != b.op or …)` as all tuples less the exceptions, which it can look up, and a reason stops listing tuples at 100,000.
-
-SPELL
 
 ## Wrong guesses
 
