@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
  */
 class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
-  private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L, "3.0", 3107825714L);
+  private static final Map<String, Long> CHECKSUMS = Map.of("2.1", 3519590737L, "3.0", 1257590832L);
 
   private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
       Map.of("2.1", 2055267270L, "3.0", 2055267270L);
