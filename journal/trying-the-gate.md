@@ -158,6 +158,7 @@ A fifth newcomer followed the manual, and then tried plain mistakes. The cluster
 | `suites/isolation.toml` passed a read of an aborted write at all four levels | it asked only for cycles. Two questions were added. As an `or` in each level, a witness among 300,000 events was too costly to confirm, and one unlogged commit would have failed them all |
 | `suites/deadlock.toml` passed a deadlock whose map was called `waiting` | it declares `waits` unset. A `sometimes` now fails such a batch. A single run still passes, since without `unset` a healthy run with no wait would be invalid |
 | `mvn verify` failed with `JAVA_HOME` at 25 and an older `java` on the path | Maven then selects no toolchain, and the formatter took the path's |
+| with no RUN, `submit` gave 4 where the digest gave 2, for the rejection `twice`. By the code, `lost` and `replaced` did so before | it knew only one of the batch's own codes. Now all that are not the logs' are taken alike |
 | `list batches --since DATE` got 403 with a team's token | the date was taken for a batch's name |
 
 **Left as it is:**

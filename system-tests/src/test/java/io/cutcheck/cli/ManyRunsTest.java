@@ -255,6 +255,20 @@ class ManyRunsTest {
   }
 
   @Test
+  void aRejectionThatOnlyBatchesHaveIsNoFailureOfTheTool() throws Exception {
+    var team = new Team("both", folder, List.of("--server", cluster.servers()));
+    Path run = team.runs(".").getFirst();
+    team.submit("mon", "", run);
+    team.submit("mon", "", Files.move(run, run.resolveSibling(run.getFileName() + "@both-mon")));
+
+    Ran whole = team.submit("mon", "");
+
+    assertThat(whole.exit()).isEqualTo(2);
+    assertThat(whole.err()).contains("the batch has this run as");
+    assertThat(team.command("digest", "both-mon", "--fail-on-new").exit()).isEqualTo(2);
+  }
+
+  @Test
   void aRunCountsOnceInHoweverManyFormsItIsSaved() throws Exception {
     Path night = folder.resolve("forms");
     Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.query.Rejection;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The result of an upload, as the client sees it. */
 public sealed interface UploadResult {
@@ -19,7 +21,9 @@ public sealed interface UploadResult {
 
   /** For an earlier upload, of which a batch has kept the first problem. */
   static UploadResult refused(String run, JsonNode problem) {
-    if (problem.path("code").asText().equals("name_taken")) {
+    String code = problem.path("code").asText();
+    // A batch has codes of its own, such as name_taken and lost, which no report can carry.
+    if (Stream.of(Problem.Code.values()).noneMatch(it -> it.toString().equals(code))) {
       return new Conflict(problem.path("message").asText());
     }
     ObjectNode report = JsonNodeFactory.instance.objectNode().put("run", run);
@@ -42,6 +46,6 @@ public sealed interface UploadResult {
   /** The logs break a rule. The report has the keys {@code run} and {@code rejected}. */
   record Rejected(ObjectNode report) implements UploadResult {}
 
-  /** The name is taken by other logs. */
+  /** The name is taken by other logs, or a batch has something else against the run. */
   record Conflict(String message) implements UploadResult {}
 }
