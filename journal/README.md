@@ -37,6 +37,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [engine-passes](engine-passes.md) | 20 million events; sweeps by rank, trails of receipts, and what did not make the engine faster |
 | | [deciding-less](deciding-less.md) | flows with no network, laws that are never kept, lowest labels first, and clocks only on demand |
+| | [waiting-for-memory](waiting-for-memory.md) | keys fetched in blocks, costs that only some seeds show, and ten tunings that gained nothing |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
 | | [pruning](pruning.md) | which rules stay, and why none counts on its place in the table |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |

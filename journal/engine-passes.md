@@ -21,7 +21,7 @@ Clocks, formulas and groups of messages now get memory in proportion to the run.
 Tollgate then ran out of a heap of 9.3 GiB, since every map's index stayed for the rest of the suite. The large indexes are now soft references, on both
 sides. A cap would have made short runs build them twice. They are charged to no question, so no verdict depends on the collector.
 
-On a node, ten times the events now take [7.8 and 10.8 times as long](../docs/performance.md#longer-runs). That is one trial, and its short runs were
+On a node, ten times the events then took 7.8 and 10.8 times as long. That is one trial, and its short runs were
 not fully warm, which flatters it. Tollgate's `q37` takes 250 million steps there, against 0.2 million on a short run of another seed; I did not find out why.
 
 The timeline is still one chain, and still blunt wherever that is cut off from the rest. Without clusters the same cliff would show.
