@@ -5,13 +5,14 @@ gossip with a counter CRDT, chain replication, and rate limits. Then I wrote 267
 
 Unless it says otherwise, a figure is of one healthy run of 600,000 events and 48 to 256 processes. The machine was overloaded and each JVM was cold, so costs are steps, in millions, as engine + checker.
 
-| round | questions | `incomplete`, or cancelled after 5 or 6 s of CPU |
-| --- | --- | --- |
-| any shape | 160 | 35 |
-| invariants that hold by design | 77 | 18 |
-| mostly neighbours of what had been mended | 30 | 4 |
+| round | questions | `incomplete`, or cancelled after 5 or 6 s of CPU | the same at f3776f47, after mending for them |
+| --- | --- | --- | --- |
+| any shape | 160 | 35 | 21 |
+| invariants that hold by design | 77 | 18 | 10 |
+| mostly neighbours of what had been mended | 30 | 4 | 3 |
 
-**So the rate hardly fell from the first round to the second: each round finds new families.** The third says only that the cures carry over to similar questions.
+**So the rate did not fall from the first round to the second: each round finds new families.** The third says only that the cures carry over to similar questions.
+A cold JVM alone takes a few past that limit: three of those ten need 120 to 320 million steps.
 
 ## Quiet moments
 
@@ -46,6 +47,7 @@ It decides nothing where replicas converge by different steps, as when the last 
 | a count of two is a pair | two holders of one lock | over 5 s | 27 + 66 |
 | a case for each value | most edges serve one tenant | over 5 s, in the search | 30 + 31 |
 | a rare condition skips a busy one's steps | busy clients on one key, 2 million events | 1,075 + 1,028 | 111 + 111 |
+| a key's age is a clock against a deadline | a count of sagas older than 30 ms | `incomplete` | 11 + 25 |
 | zones confirm order under `not before` | two concurrent grants of a lock | `incomplete` | 32 + 90 |
 | the checker cuts no lasting key by a busy flag | a clean head differs from its tail | 21 + 1,191 | 21 + 90 |
 | it tries elimination on a sum for each process | a replica's counter is above the total | not confirmed | 71 + 166 |
@@ -59,6 +61,23 @@ The three modules grew by about 2,400 lines.
 ## Spellings
 
 The witness's evaluator now takes `count(a.op != b.op or …)` as all tuples less the exceptions, which it can look up, and a reason stops listing tuples at 100,000.
+
+These are 500 respellings of the eight suites of [the earlier rounds](cliffs.md), at full size. Each column has a new seed, and was run once.
+
+| | f3776f47, seed 8401 | c74583ea, seed 8402 |
+| --- | --- | --- |
+| within 1 s, or three times the best spelling | 497 | 490 |
+| slower, up to 2.6 s | 2 | 8 |
+| not confirmed in full | 1 | 1 |
+| cancelled after 15 s | 0 | 1 |
+| `incomplete` | 0 | 0 |
+
+**The aim was 99%, and the last measurement's 98% missed it.** Four of its slow ones took no more steps than the suite's own spelling. The first column's unconfirmed one, `n - watermark >= 1`, was mended before the second. The second's two are open:
+
+- The checker does not cancel a count against its complement if their loops are in different orders.
+- `sum(1 for … if the whole violation)` spends its time on the warning that a filter never selects, when that filter joins two keys of a map. That was so before.
+
+Of 200 respellings of the new questions, 198 were within the limit. One of the other two showed that `max(1 for …)` was not read as `any`, which it now is.
 
 ## Wrong guesses
 
