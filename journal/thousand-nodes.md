@@ -54,3 +54,7 @@ cluster that has the night's load on each machine and the code paths of a large 
    caches and a disk, and loopback costs them 4% of their time where a network cost 18%. Twelve is the size that the bars are stated for.
 2. **Does one leader carry 20,000 full-size runs on 1,000 machines in ten minutes, with the leader destroyed in the middle?** At 200 each keeper had a fifth of the sessions and of the runs. Light nodes have
    those, but no network between them, and their process is short of cores just when a leader fails. Only the full size has both. It is run once.
+
+**A cluster of 1,000 was refused: 500 machines were the most to be had.** So the second question stays open, and its nearest part is asked instead: **does one leader carry the whole night's 20,000 runs
+in ten minutes on 484 one-core machines, with the leader destroyed in the middle?** The other 16 are clients. The leader then has all of the night's commands and half of its sessions, and each machine twice
+its share of the runs. By the twelve machines' rate that is 80% of what warm nodes can do, so fewer would not do, and they first get 150 s at half the rate.
