@@ -44,6 +44,14 @@ def _holders(machines: list[Machine]) -> dict[Machine, str]:
     return found
 
 
+def _is_former_holder(machine: Machine) -> bool:
+    """It keeps just its last file of the log, to refuse earlier slots. If it leads, it has later snapshots all the same."""
+    files, snapshots = _log_files(machine), _snapshots(machine)
+    with contextlib.suppress(FileNotFoundError):
+        return len(files) == 1 and all(files[0].stat().st_mtime < snapshot.stat().st_mtime for snapshot in snapshots)
+    return False
+
+
 class ArchiveFaults(RecoveryFaults):
     def _ballast(self, machines: list[Machine], enough: Callable[[], bool] = lambda: False) -> str:
         """A large batch of runs with long tags, which is to be deleted: the log grows, and the rows don't."""
@@ -84,8 +92,8 @@ class ArchiveFaults(RecoveryFaults):
         position = int(json.loads(self._get("/v1/cluster/position", machines[0].url))["position"])
 
         def is_trimmed() -> bool:
-            firsts = [_position(file) for machine in _holders(machines) for file in _log_files(machine)[:1]]
-            return bool(firsts) and min(firsts) > position + 1
+            firsts = [_position(file) for machine in _holders(machines) if not _is_former_holder(machine) for file in _log_files(machine)[:1]]
+            return len(firsts) >= min(3, len(machines)) and min(firsts) > position + 1
 
         while not is_trimmed() and now() < start + GROWTH_SECONDS:
             self._delete(self._ballast(machines, is_trimmed), machines)
