@@ -558,3 +558,35 @@ In the second deck one of 200 runs left a healthy replica while links were broke
 The survey now takes its 200 from runs whose packs lose nothing. That form has not been run.
 
 Not run: seed 81512 again, whose late copies 91804 stands in for; the second deck and the bursts on a bucket; `catalog_restored`, `bucket_taken` and `damaged_uploads` there; the archive's deck in the long form; and the races.
+
+## Before the release candidate
+
+Somebody who wrote none of the product made these, on eight cores of a shared machine, mostly two at a time. The commit is the program's.
+
+| commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- |
+| `b8803723` | `run --recovery --seed 101101` | 4 to 244 | 244,791, 36 | 38 of 38, in 55 minutes and with 18,613 runs. It is the recovery deck's first whole pass on disks. With 16,253 runs, three copies were back 53 s after a loss. It lacked four kinds of the first deck, as below |
+| `b8803723` | `race --seed 101102` | 4 to 244 | 45,472, 31 | 44 of 44, in 17 minutes. It is the first with all its faults |
+| `b8803723` | `alone --seed 101103`, its eight new trials | 95 to 244 | | **7 of 8**, by the trial's mistake about lost logs |
+| `55c701c1` | `alone --seed 101104 --older` four builds, all trials but `building` | 40 to 85 | | **24 of 26**, by a stale limit, and by a wrong choice of an older build |
+| `705b0a30` | `recover --seed 101105 --pace 2` | 40 to 60 | 41,553, 19 | 31 of 31, in 18 minutes. It is the first with all recipes in one record |
+| `705b0a30` | `run --deck archive --teams --no-attacks --pace 2 --seed 101106` | 40 to 60 | 36,381, 8 | **37 of 38**, by the audit's mistake about a former holder. The rule on the trail that had been mended was kept |
+| `4f74626a` | `run --deck second --no-attacks --seed 101107` | 37 to 47 | 29,980, 17 | 35 of 35, with the survey of replicas that had been mended |
+
+None found a bug in the product. They found these in the audit. Somebody who had not written it read each change.
+
+| seen | cause | change |
+| --- | --- | --- |
+| a run whose logs were all gone was not `lost` after 120 s | no document gave a time, and the new trial made one up. The cluster waits five minutes on purpose | P112 has the time. The trial also requires that the run counts as lacking copies at once, and is not given up early |
+| 4,194,305 events were admitted in a heap of 2 GiB | the limit now follows the heap, and the trial and P16 still had the old one | the exact limit is tried in 1,700 MiB, and the heap's limit too |
+| `--column-cache` and one step of proofs, both of `0a21eca`, are gone | that build is from the middle of 2.0, whose last lacks both. Only what it stored is promised | none. It is no longer given to `--older` |
+| blocks seemed never to be trimmed | the leader had once been a holder. It had the newest snapshot, which it writes, and its last file of the log, which stays to refuse earlier slots. The names left on the three holders' disks were 6,000 blocks later | a former holder does not count, and all three holders must be trimmed, where one could do |
+| **a "whole" deck lacked its last kinds** | faults that were laid over others counted towards its length. Seed 101101 had no `partition`, `partition_leader`, `truncated_files` or `power_loss_in_recovery`, and seed 81504 lacked two | a deck is gone through to its end. Earlier runs of the first and second decks may each lack a few kinds |
+
+**The list** lacked nine promises of today's documents, which are now P125 to P133. No form of the audit had tried P107, P108, P112, P119 or P121, or the gate by the command line with lines, bases and `--since`. `alone` does now.
+
+**The check that every rule can fail** had been split between two test files in `16313f53`. Together they still covered every rule, but they were less strict. A new module of rules was covered only if another test had imported it first,
+and the rules for teams and the archive were never broken in a strict record. Both are mended, and two rules may no longer share a name.
+
+**Rules that `run` and `race` both have.** The five that look at one entry are now written once, in `flaws.py`. That made the races stricter, since a verdict there must now be confirmed in full.
+The others stay apart. Those of `run` know that a name is used once, and those of `race` search for an order of calls on a shared one, so each catches what the other must excuse.
