@@ -106,6 +106,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [folders-of-runs](folders-of-runs.md) | telling runs from hosts, and from their own copies |
 | | [teams](teams.md) | revoking a token by a lease; an outbox for webhooks; a chart without the restart marker; an export that DuckDB reads; when a seed is fixed, and a night good |
 | | [six-million](six-million.md) | a month of a farm on three small nodes: starts, deletions, snapshots and counts |
+| | [farm-bars](farm-bars.md) | a small run at 8 ms, and where each of the farm's bars stands |
 | | [large-batches](large-batches.md) | stopping a batch early, retention by outcome, the cost of each question, and a digest of 100,000 runs |
 | | [tipping-event](tipping-event.md) | shrink the witness, and lead with the event that it needs last |
 | | [failure-keys](failure-keys.md) | grouping by the rarest event on the way, which the tipping event replaced |
