@@ -10,6 +10,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | --- | --- | --- |
 | the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
 | | [build-time](build-time.md) | what `mvn verify` and CI wait for, and a flaky simulation |
+| | [blind-system](blind-system.md) | the tuning on a system written from the contract alone: 1.88 times as fast against a bar of 2, all decided |
 | | [regression-tests](regression-tests.md) | each defect of `0a21eca`, its test, and how that test fails there |
 | | [baseline](baseline.md) | the first version that did the whole job, against which later ones are timed |
 | | [bugs](bugs) | one file for each bug that was found at `54240ace` or since: its cause, fix, test and cost |
