@@ -8,6 +8,7 @@ import io.cutcheck.verify.formula.JoinFormula.Operator;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.formula.NameMatch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -15,7 +16,8 @@ import java.util.List;
  *
  * <p>Let an earlier name range over the same as the table's, and meet all that a row must to be in
  * the bucket that it probes. Then it is a row of that bucket itself. So if each bucket has just one
- * such value, no two disagree, and the table need not be probed at all.
+ * such value, no two disagree, and the table need not be probed at all. The earlier name's side
+ * must not read the table, or it would be no value of its own row.
  */
 final class Disagreements {
   private Disagreements() {}
@@ -31,7 +33,8 @@ final class Disagreements {
     for (JoinFormula conjunct :
         bound.size() == 1 && access.proves() ? ready : List.<JoinFormula>of()) {
       if (conjunct instanceof Operation(Operator operator, List<JoinFormula> sides)
-          && operator == Operator.NOT_EQUAL) {
+          && operator == Operator.NOT_EQUAL
+          && Lists.any(sides, side -> Collections.disjoint(side.names(), bound))) {
         for (Name earlier : conjunct.names()) {
           NameMatch.of(bound, List.of(earlier))
               .filter(it -> !bound.contains(earlier) && hasEqualSides(it.in(conjunct)))
