@@ -43,16 +43,20 @@ MEANT = [
 
 # The versions and the path of an answer, and values that it must now have in place of the old ones.
 CHANGED: list[tuple[str, str, dict[str, Any]]] = [
-    # A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
-    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0}),
-    ("5939ae0c", r"/batches/doomed/checks/.*/digest$", {"notices": []}),
     # The run that failed and expired keeps its batch from passing.
     ("5939ae0c", r"/batches/aged/checks/nightly/(results|digest)$", {"runs": 2, "doubtful": 1}),
 ]
 
+# A deleted batch's pinned run is still listed, which is compared, but it counts in no result.
+# A deletion that the old version has ended leaves no trace of itself, so that batch must read as it did.
+CHANGED_BY_DELETING: list[tuple[str, str, dict[str, Any]]] = [
+    ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0}),
+    ("5939ae0c", r"/batches/doomed/checks/.*/digest$", {"notices": []}),
+]
 
-def differences(fixture: Fixture, path: str, old: Any, new: Any) -> Iterator[str]:
-    for versions, paths, values in CHANGED:
+
+def differences(fixture: Fixture, path: str, old: Any, new: Any, deletion_was_open: bool) -> Iterator[str]:
+    for versions, paths, values in CHANGED + (CHANGED_BY_DELETING if deletion_was_open else []):
         if old["status"] == 200 and re.search(versions, str(fixture)) and re.search(paths, path):
             old = old | {"body": old["body"] | values}
     for place, was, now in unequal("", old, new):

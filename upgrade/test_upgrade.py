@@ -41,7 +41,7 @@ def old_program(commit):
     return launcher_of(commit)
 
 
-def assert_reads_as_before(lab):
+def assert_reads_as_before(lab, deletion_was_open=True):
     lab.await_ready()
     eventually("the end of the upgrade", lambda: any("the upgrade is complete" in lab.log(node) for node in KEEPERS))
     answers = json.loads((lab.folder / "answers.json").read_text())
@@ -49,7 +49,7 @@ def assert_reads_as_before(lab):
     for path, old in answers.items():
         if path.endswith("/drain"):  # No node may go before one that has only just joined has its copy of the archive.
             eventually("the archive's copies", lambda: all(lab.send("GET", "/readyz?warm=true", node=node)[0] == 200 for node in KEEPERS))
-        found += differences(lab.fixture, path, old, read_settled(lab, path))
+        found += differences(lab.fixture, path, old, read_settled(lab, path), deletion_was_open)
     assert not found, "\n".join(found[:60])
     assert lab.json("/v1/cluster")["alarms"] == []
 
@@ -206,6 +206,8 @@ def test_a_split_catalog_is_refused_until_version_2_1_has_rebuilt_it(lab):
 def test_it_waits_beside_older_nodes_and_shuts_out_one_that_was_only_paused(lab):
     lab.start(old_program(lab.fixture.commit))
     lab.await_ready()
+    if lab.fixture.commit == "5939ae0c":
+        lab.call("GET", "/v1/batches/doomed")  # It gets 503 until the deletion has ended.
     lab.stop(nodes=[0])
     lab.start(NEW, [0])
 
@@ -223,7 +225,7 @@ def test_it_waits_beside_older_nodes_and_shuts_out_one_that_was_only_paused(lab)
 
     lab.stop(signal.SIGKILL, [2])
     lab.start(NEW, [2])
-    assert_reads_as_before(lab)
+    assert_reads_as_before(lab, deletion_was_open=False)
     assert (lab.data(2) / "store/manifests").is_file()
 
 
