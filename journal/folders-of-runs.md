@@ -16,7 +16,8 @@ And hosts that each write `app.jsonl` were checked one by one. Both have one cau
 
 The list of words is now of those that allow, so one that is missing costs a refusal and no false pass. A manifest is no sign, since a host's agent can write its own.
 `--runs` describes the batch and not the folder: three runs of three hosts each, sent one by one, would match it. So it counts only from 20 on, and for a command's only argument.
-What remains is a false declaration, such as hosts that are all called `seed-N`, or 20 or more hosts in a batch of exactly as many runs, with no message between hosts.
+What remains is a false declaration, such as hosts that are all called `seed-N` and have logs of one name, or 20 or more hosts in a batch of exactly as many runs, with no message between hosts.
+For a while names alone were enough, and a review found that `sim1/n1.jsonl` beside `sim2/n2.jsonl` then passed as two runs. Such entries must now share a process.
 
 The price is that small folders with other names, such as `scenario-a`, need `'night/*'`. A folder `logs`, an `index.jsonl`, a visible `.snapshot`, or `upgrade-old` beside `upgrade` must be moved, or left out by the shell's own `night/*`, since each may be a run that has gone wrong.
 

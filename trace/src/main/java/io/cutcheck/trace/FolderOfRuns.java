@@ -32,18 +32,25 @@ public final class FolderOfRuns {
     }
     List<Path> entries = everyRunIn(folder);
     List<Path> runs = withoutAliases(entries, folder);
-    if (RunSeries.isOne(runs)) {
-      return entries;
-    }
     var logs = new ArrayList<String>();
+    int withLogs = 0;
     for (int i = 0; i < runs.size() && logs.size() <= Limits.DEFAULT.processes(); i++) {
-      logs.addAll(processesIn(runs.get(i)));
+      withLogs += logs.addAll(processesIn(runs.get(i))) ? 1 : 0;
     }
-    if (logs.isEmpty() || 2 * Set.copyOf(logs).size() > logs.size()) {
+    int processes = Set.copyOf(logs).size();
+    boolean tooMany = logs.size() > Limits.DEFAULT.processes();
+    if (RunSeries.isOne(runs)) {
+      if (tooMany || processes < logs.size() || withLogs < 2) {
+        return entries;
+      }
+      throw new AmbiguousRuns(
+          "the entries of %s are named like runs, but share no process, as the hosts of one run. If they are runs, say so: cutcheck submit '%s', with the quotes and the same options. If they are hosts, put their logs in one folder"
+              .formatted(folder, folder.resolve("*")));
+    }
+    if (logs.isEmpty() || 2 * processes > logs.size()) {
       return List.of(); // Runs repeat their processes. This is one, whose logs are misplaced.
     }
-    if (logs.size() > Limits.DEFAULT.processes()
-        || runs.size() == batchSize && batchSize >= LEAST_TELLING_SIZE) {
+    if (tooMany || runs.size() == batchSize && batchSize >= LEAST_TELLING_SIZE) {
       return entries;
     }
     String stray =

@@ -73,7 +73,9 @@ class FolderOfRunsTest {
     run(night.resolve(pattern.formatted(9)), "n1");
     assertThat(runs()).hasSize(1);
     tar(run(scratch.resolve("b"), "n2"), night.resolve(pattern.formatted(10) + ".tar"));
-    assertThat(runs()).hasSize(2);
+    assertThatThrownBy(this::runs).hasMessageContaining("share no process");
+    run(night.resolve(pattern.formatted(11)), "n1");
+    assertThat(runs()).hasSize(3);
     run(night.resolve("east"), "n1", "n2");
     assertThatThrownBy(this::runs)
         .isInstanceOf(AmbiguousRuns.class)

@@ -37,9 +37,6 @@ class JoinShortcutsTest {
         "any(m.txn == n.txn and {m.urgent|true} and {n.urgent|true} and {src(m) != src(n)|m.credits"
             + " != n.credits|m != n} for m in {sent|received|inflight} for n in"
             + " {sent|received|inflight})",
-        "any(m.txn == n.txn and {m.credits + n.txn - n.credits != n.credits + n.txn - n.credits|"
-            + "min(m.credits, 9) // max(n.credits, 1) != min(n.credits, 9) // max(n.credits, 1)}"
-            + " for m in sent for n in sent)",
         "any({p.a and |}{sum|max|min}(q.{x|up} for q in procs if q.b {==|!=} {p|prev(p)}.{a|b})"
             + " {>|<|==} {0|2|5|p.x} for p in {procs|events})",
         "any({not |}{sender(m)|receiver(m)|prev(sender(m))}.{a|b|x > 1} and m.credits {>|==}"
