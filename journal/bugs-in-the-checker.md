@@ -81,3 +81,9 @@ read them all. No bug is planted in a mask or a shift, by which several hot loop
 - **Brute force on larger runs.** A run of 64 processes with few enough cuts is nearly a chain, and has little for the order to get wrong.
 - **Thresholds that a test can set.** They would be fields in the hot loops, or an argument to everything. Compiling the source again takes a few seconds, and finds a new threshold by its name.
 - **Lowering the limits at which the checker gives up.** Then it confirms nothing, rightly or wrongly. Those five are left alone.
+
+## One that neither the claims nor the planted bugs showed
+
+A shortcut for self-joins took `f(m, n) != g(n)` for `g(m) != g(n)` whenever `f(m, m)` was `g(m)`. So `verify` confirmed a forged `never_held` for `m.price + n.qty != n.price + n.qty`.
+The engine answered rightly. It was on main for about an hour, and a review found it by reading. No generated claim has a side that reads both names and also this symmetry, and two attempts at a random
+template missed it too. `VerifyCommandTest` now has the two messages that show it.

@@ -531,6 +531,28 @@ class VerifyCommandTest {
     assertThat(verify(run, report).exit()).isZero();
   }
 
+  @Test
+  void aDifferenceThatReadsOneMessageOnBothSidesIsSeen() throws IOException {
+    String log =
+        """
+        {"send":[{"id":"1","to":"n1","data":{"k":1,"price":2,"qty":3}}]}
+        {"send":[{"id":"2","to":"n1","data":{"k":%d,"price":3,"qty":2}}]}
+        """;
+    String query =
+        "possibly any(m.k == n.k and m.price + n.qty != n.price + n.qty for m in sent for n in"
+            + " sent)";
+    Path run = runOfOneEvent();
+    Files.writeString(run.resolve("n1.jsonl"), log.formatted(2));
+    String report = cutcheck("check", run, "--query", query, "--json", "--proofs").out();
+    assertThat(report).contains("\"status\":\"never_held\"");
+    assertThat(verify(run, report).exit()).isZero();
+
+    Files.writeString(run.resolve("n1.jsonl"), log.formatted(1));
+    Ran verified = verify(run, report);
+    assertThat(verified.out()).doesNotContain("confirmed in full");
+    assertThat(verified.exit()).isEqualTo(1);
+  }
+
   private static String ofAnOlderEngine(String report) {
     return report.replace("\"engine\":\"" + Report.ENGINE, "\"engine\":\"2.0");
   }
