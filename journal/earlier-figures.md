@@ -268,6 +268,24 @@ The last doubling cost 1.8 times, and **2.8 times** for `backpressure`, where [a
 With half of all payments on one shard the time was 8.3 s against 9.0.
 This is `c0ad2bb7`, measured once, on a very busy machine. [The table](figures/scaling.md) has every question.
 
+## An early 3.0, on 200 machines and 1,000 light nodes
+
+**200 virtual machines** of one core and 4 GiB, five of them keepers, with TLS and default flags, got 4,000 payments runs evenly over nine minutes. The last verdict came after 555 s, and every report equalled the local one.
+The nodes were new. Their traffic went through tunnels on their own cores, and their processors differed by up to twice. It was run once, with ten clients of `bench/Steady.java … night:0.7407:540` sending three runs in turn.
+
+| seconds from upload to report | median | slowest 1% |
+| --- | --- | --- |
+| the first half minute | 50 | 88 |
+| the third and fourth minutes | 11.7 | 24.6 |
+| the 40 s in which the catalog's leader was destroyed | 12.6 | 24.8 |
+| then ZooKeeper's | 14.2 | 29.0 |
+| then a node that checks | 11.5 | 21.8 |
+
+The leader's process used a third of its core, and the batch's summary took 0.9 s.
+
+**1,000 light nodes** (`bench/Thousand.java … 1000 night:20000:570:catalog`) check tiny runs that sleep for 12 s, against three real one-core keepers with TLS. One night of 20,000 runs and 49 questions took 583 s, with every verdict right.
+The leader used 44 to 65% of its core, and the other keepers about 40. It was frozen in the middle, and **the slowest 1% rose from 13 to 28 s** for half a minute. The two that were left carried the rest at about 50%.
+
 ## Benchmarks that were deleted
 
 Older entries name `Classes.java`, `Sums.java`, `Witnesses.java`, `calls.py`, `certify.py`, `each-query.py`, `peaks.py`, `reading.py`, `respell.py`, `scaling.py` and `topologies.py`.
