@@ -63,3 +63,6 @@ Vector clocks of all 48 would answer that, in 115 MB. The report of a buggy paym
 
 Before this I read the checker's newest rules, and put 85,000 random queries to it against brute force: `for` with fixed messages, boxes, inductions and laws at quiet moments, with 344,000 true and forged claims,
 at the usual thresholds and at lowered ones. It confirmed no false claim. Of 976 bugs that were then planted in the classes that I changed most, 20 were not reached, and none escaped.
+
+**Yet my shortcut for disagreements [confirmed false claims](bugs-in-the-checker.md)** from bd534def until ec88d8bc. I had not required that one side of the `!=` reads only the earlier name.
+All my near misses for it had one name on each side, and a planted bug can't stand for a condition that was never written. No release had this.

@@ -56,7 +56,26 @@ Jobs that had moved and were read again took 0.3. The rest was the same code run
 
 That was not enough for serializability: in a later profile of 24 s, fitting and the engine's settling of its doubts still took 8. Neither change was timed by itself.
 
-## The whole, so far
+## The whole
 
-At `b2856c4a`, [six nodes](../docs/performance.md#a-night-on-six-nodes) decided 1.24 times as many payments runs as 2.1, where the bar is 1.6: 7.5 s of CPU a run against 9.1.
+At `b2856c4a`, six nodes decided 1.24 times as many payments runs as 2.1, where the bar is 1.6: 7.5 s of CPU a run against 9.1.
 That commit has the first of the changes to [the engine](engine-passes.md) and the checker, but not their last ones, nor the nodes' new compiler thresholds. Reading and the upload path have gained nothing.
+
+[At `c216825c`](../docs/performance.md#a-night-on-six-nodes) it is 1.34 times, so **that bar is missed, and so is the small run's**, with 1.28 against 2. Tollgate and memory meet theirs.
+These are all the runs, in order. The seeds were 995501 and 995502, and 995511 to 995516 for the small ones. "Waited" is how long the machine's CPUs waited for their host's.
+
+| | payments: an hour a core; s a run | Tollgate | small, ms in six rounds of 150 | a cold `check`, s: payments; Tollgate | its MiB | waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2.1 | 390; 9.16 | 180; 17.36 | 337, 182, 145, 143, 132, 122 | 14.9, 14.2; 29.4, 30.2 | 1164, 1194; 1414, 1456 | 0.29 |
+| 3.0 | 580; 6.21 | 440; 8.00 | 299, 120, 99, 97, 93, 99 | 9.6, 9.2; 11.6, 12.7 | 1153, 1101; 1251, 1238 | 0.20 |
+| 2.1 | 380; 9.19 | 180; 17.96 | 307, 149, 132, 128, 127, 127 | 12.1, 12.0; 23.3, 23.1 | 1164, 1190; 1414, 1466 | 0.21 |
+| 3.0 | 510; 7.00 | 430; 8.47 | 367, 172, 150, 131, 125, 99 | 10.1, 10.1; 14.5, 17.0 | 1153, 1101; 1249, 1234 | 2.13 |
+| 2.1 | 380; 9.53 | 180; 18.12 | 351, 173, 153, 157, 149, 132 | 12.8, 13.5; 26.6, 27.7 | 1152, 1194; 1414, 1466 | 0.34 |
+| 3.0 | 470; 7.57 | 390; 9.53 | 412, 151, 122, 106, 98, 94 | 10.3, 11.7; 15.6, 16.8 | 1153, 1100; 1248, 1232 | 0.41 |
+
+3.0's own runs differ by a fifth. Its cold checks slowed as much, so I take that for the host's other tenants, but did not show it. Even the best run, at 1.5 times, misses the bar.
+
+**Why payments misses.** The bar is about 5.7 s a run. In the last profile of a node, at 6.9 s, reading and the upload path took 42%, or 2.9 s, and the collector and compilers 9%. Nothing above moved those.
+So the two opinions would have had to go from 3.1 s to 1.9, and their profiles are flat: [the checker's last try](checker-less-work.md) gained 15% of its half.
+
+**Why the small run misses.** The bar is 63 ms, and a hundredth of a full-size run's CPU is 70. Even with no fixed cost, each event would have to get cheaper.
