@@ -39,3 +39,18 @@ Two blemishes remain. No call or metric shows the level, so an operator can't se
 | `FullCatalogTest` | **narrower**: no real node refused a suite any more. It now fills the 256 MiB, in the same heap of 96 MB |
 | `DurabilityTest`, `SpreadSearchTest`, `ObjectStoreTest`, `LateCallsTest`, `NightlyHabitsTest` | no limit, wait, workload or seed is looser. They follow new names and [new rules](retired-reproductions.md) |
 | `JobFaultsTest`, `JoiningAndLeavingTest`, `DrainCommandTest`, `StoppingWorkTest`, `GreedyCallersTest`, `SmallHeapTest`, `FailedQuestionTest`, and the helpers that hold their waits | unchanged |
+
+## The final program
+
+On twelve cores. `ec88d8bc` and `5625d881` have the same nodes. Only the first run had the attacks.
+
+| commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- |
+| `ec88d8bc` | `run --ceph --seed 102201 --pace 3`, with each kind of the first and third decks once | 23 to 138 | 18,352, 42 | **37 of 38**: `every_node_resumes_in_time`, which counts against P75. See below |
+| `ec88d8bc` | `run --ceph --faults 0 --recovery --seed 102202 --pace 4` | 62 to 138 | 40, 0 | **failed** before any fault: its first five seconds had too few calls for `the_audit_saw_work` |
+| `ec88d8bc` | `run --ceph --deck bursts --teams --seed 102204 --pace 4` | 32 to 121 | 31,635, 9 | 35 of 35 |
+| `5625d881` | seed 102202 with each kind of the second deck in place of `--faults 0`, which somebody else found stricter | 21 to 40 | | the second deck was judged, and broke nothing. The recovery deck had not ended |
+| `5625d881` | `upgrade --ceph --seed 102205 --pace 4` | 21 to 30 | | had not ended |
+
+The broken rule saw a silence of 24.3 s after a kill. That kill was part of `failing_question`, which killed all nodes 6 s later. Each of the four survivors had acknowledged an upload within 3.1 s of it,
+but three had no further one before that outage, which the rule then counted too. So this looks like the audit's mistake. The rule is unchanged, and the run was not repeated.
