@@ -590,3 +590,34 @@ and the rules for teams and the archive were never broken in a strict record. Bo
 
 **Rules that `run` and `race` both have.** The five that look at one entry are now written once, in `flaws.py`. That made the races stricter, since a verdict there must now be confirmed in full.
 The others stay apart. Those of `run` know that a name is used once, and those of `race` search for an order of calls on a shared one, so each catches what the other must excuse.
+
+## The final check of 3.0
+
+The same tester made these on twenty cores, up to six at a time. The final program is that of `5625d881`. Most runs had begun by then, on `0f04b4fe`, which has the same cluster code.
+It lacks one condition in the checker (`ec88d8bc`), and one refusal where `submit` reads a folder. Each `run` had `--pace 2`, and all but the first `--no-attacks`.
+
+| commit | command | load | calls, faults | result |
+| --- | --- | --- | --- | --- |
+| `0f04b4fe` | `run --teams --seed 101202` | 125 to 31 | 24,393, 33 | 38 of 38, with the attacks |
+| `0f04b4fe` | `run --deck second --seed 101203` | 17 to 125 | 18,877, 17 | 35 of 35 |
+| `0f04b4fe` | `run --deck third --recovery --expiry --seed 101206` | 22 to 125 | 38,126, 15 | **40 of 41**: six runs counted as set aside, below |
+| `5625d881` | `run --deck bursts --teams --seed 101204` | 91 to 32 | 39,319, 11 | 35 of 35 |
+| `0f04b4fe` | `run --deck archive --teams --seed 101106` | 1 to 78 | 20,489, 8 | 38 of 38. It is the seed that had failed, with the mended rule. No new seed was run |
+| `0f04b4fe` | `large --seed 101201 --also` a payments run with bugs | 15 to 125 | 100 runs, 13 | none broken. From upload to last verdict: median 26 s, longest 140 s |
+| `0f04b4fe` | `alone --seed 101209 --older` 1.0 and 2.1, all trials but `building` | 31 to 125 | | 26 of 26 |
+| `0f04b4fe` | `check --seed 101211` | 27 to 78 | 11,824, 16 | none broken |
+| `0f04b4fe` | `check --seed 101212` | 61 to 125 | 13,031, 16 | none broken |
+| `ec88d8bc` | `check --seed 101213` | 115 to 79 | 10,230, 16 | none broken |
+
+**The one failure is open.** After a rebuild, no acknowledged run's logs may be among the files that are set aside. One node had set files aside 16 s *before* the catalog was lost, just after a repair during which every node was restarted.
+The censuses 6 s later and after the rebuild found three copies of every run in use, and no read missed anything. So nothing was lost. They are probably fourth copies, whose move was never recorded.
+Either such a copy should be removed, or the rule should count only runs that lack a copy in use. Neither was changed, and the run was not repeated.
+
+| by these runs | promises |
+| --- | --- |
+| broken, by that one rule; kept in every other run that tried them | P84, P85, P105, P106 |
+| untried | P10, P19, P39, P48, P90 to P92, P110, P118, P120, P125, P132, P133 |
+| kept | all the others, up to P133 |
+
+Not run on these commits: `race`, which tries P110 and P120; `recover`; and the kind `many_files_and_loss`. The first two had passed whole on earlier commits, as above.
+The bucket and the upgrades are in [the release checks](release-checks.md).
