@@ -49,8 +49,20 @@ On twelve cores. `ec88d8bc` and `5625d881` have the same nodes. Only the first r
 | `ec88d8bc` | `run --ceph --seed 102201 --pace 3`, with each kind of the first and third decks once | 23 to 138 | 18,352, 42 | **37 of 38**: `every_node_resumes_in_time`, which counts against P75. See below |
 | `ec88d8bc` | `run --ceph --faults 0 --recovery --seed 102202 --pace 4` | 62 to 138 | 40, 0 | **failed** before any fault: its first five seconds had too few calls for `the_audit_saw_work` |
 | `ec88d8bc` | `run --ceph --deck bursts --teams --seed 102204 --pace 4` | 32 to 121 | 31,635, 9 | 35 of 35 |
-| `5625d881` | seed 102202 with each kind of the second deck in place of `--faults 0`, which somebody else found stricter | 21 to 40 | | the second deck was judged, and broke nothing. The recovery deck had not ended |
-| `5625d881` | `upgrade --ceph --seed 102205 --pace 4` | 21 to 30 | | had not ended |
+| `5625d881` | seed 102202 with each kind of the second deck in place of `--faults 0`, which somebody else found stricter | 21 to 40 | 25,798, 21 | 38 of 38 |
+| `5625d881` | `upgrade --ceph --seed 102205 --pace 4` | 21 to 30 | 11,225, 10 | 36 of 36 |
 
 The broken rule saw a silence of 24.3 s after a kill. That kill was part of `failing_question`, which killed all nodes 6 s later. Each of the four survivors had acknowledged an upload within 3.1 s of it,
 but three had no further one before that outage, which the rule then counted too. So this looks like the audit's mistake. The rule is unchanged, and the run was not repeated.
+
+Of the 163 reproductions, 153 kept their promise on these two commits. Those that had been [carried over](retired-reproductions.md#second-review) ran in that form.
+So did `late-upload-undoes-delete`, now with one stuck upload at a time: a node at which two are stuck passes the third on, and rightly answers 201. Nobody else has checked that change.
+
+| the others | |
+| --- | --- |
+| have no script | `orphan-manifest-never-removed`, `preempted-check-waits-five-minutes`, `stopping-node-begins-new-checks`, `checker-tests-miss-planted-bugs` |
+| [can't be set up](retired-reproductions.md) | `read-mixes-two-runs`, `edited-backup-destroys-runs`, `edited-backup-changes-suites`, `new-bug-blamed-on-common-issue`, `upgrade-old-peer-rejects-sound-logs` |
+| failed | `restored-store-never-binds` |
+| had not ended in time | none |
+
+`restored-store-never-binds` exited with 1 in the first runs, [as is meant](retired-reproductions.md#recovery).
