@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.order.WorkOff;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +26,17 @@ public final class MemoryCatalog implements Catalog {
   private final MemoryRows rows = new MemoryRows();
   private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
   private long position = 1;
+
+  public MemoryCatalog() {
+    this(FormatLevel.NEWEST);
+  }
+
+  /** At an older level, it is the catalog of a cluster whose upgrade is under way. */
+  public MemoryCatalog(int formatLevel) {
+    var tx = new Transaction(rows, position);
+    HistoryTable.raiseLevel(tx, formatLevel);
+    rows.apply(tx.changes());
+  }
 
   @Override
   public <R> R execute(Command<R> command) throws Unavailable {

@@ -8,8 +8,11 @@ public final class FormatLevel {
   /** That of 3.0, with which every cluster is founded. */
   public static final int FIRST = 1;
 
+  /** That of 3.1, which has rows and fields that 3.0 would ignore or drop. */
+  public static final int SECOND = 2;
+
   /** The newest that this program reads. */
-  public static final int NEWEST = 1;
+  public static final int NEWEST = 2;
 
   private FormatLevel() {}
 }
