@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -124,6 +126,19 @@ class ImportCommandTest {
     assertThat(ran.exit()).as(ran.err()).isZero();
     assertThat(ran.out()).contains("1 processes, 2 events");
     assertThat(scratch.resolve("run.exports")).doesNotExist();
+  }
+
+  @Test
+  void theCommandsSdkIsToldToKeepEverySpan() {
+    String burst = "test $OTEL_BSP_MAX_QUEUE_SIZE -gt 100000 && " + EXPORT;
+    var environment = new HashMap<>(Map.of("OTEL_TRACES_SAMPLER", "traceidratio"));
+
+    Ran ran =
+        cutcheck("import", "otlp", "--listen", "0", "--out", scratch.resolve("r"), "--exec", burst);
+    ImportOtlpCommand.askForEverySpan(environment);
+
+    assertThat(ran.exit()).as(ran.err()).isZero();
+    assertThat(environment).containsEntry("OTEL_TRACES_SAMPLER", "always_on");
   }
 
   @Test

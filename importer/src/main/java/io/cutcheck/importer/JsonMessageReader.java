@@ -156,7 +156,7 @@ final class JsonMessageReader {
       case STRING -> text;
       case BOOL -> Set.of("true", "false").contains(text) ? Boolean.valueOf(text) : null;
       case DOUBLE -> Double.valueOf(text);
-      case INT64 -> integer(text).longValueExact();
+      case INT64, SFIXED64 -> integer(text).longValueExact();
       case FIXED64 -> integer(text).bitLength() <= Long.SIZE ? integer(text).longValue() : null;
       case INT32, UINT32, FIXED32 ->
           integer(text).bitLength() <= Integer.SIZE ? integer(text).intValue() : null;

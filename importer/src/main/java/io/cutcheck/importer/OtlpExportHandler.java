@@ -142,6 +142,10 @@ final class OtlpExportHandler extends Handler.Abstract {
         add(
             Request.getRemoteAddr(request),
             grpc ? message(body.toByteArray()) : body.toByteArray());
+      } else if (path.contains("metrics")) {
+        importer.addMetrics(
+            Request.getRemoteAddr(request),
+            grpc ? message(body.toByteArray()) : body.toByteArray());
       }
     } catch (ImportException e) {
       recordRefusal(request, e.getMessage());

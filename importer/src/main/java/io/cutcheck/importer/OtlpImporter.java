@@ -68,6 +68,15 @@ public final class OtlpImporter {
     inputDoubts.addAll(doubts);
   }
 
+  /** Keeps only whether an SDK says that it has dropped spans. */
+  synchronized void addMetrics(String source, byte[] export) throws ImportException, IOException {
+    ImportDoubts doubts = new ImportDoubts();
+    DroppedSpans.findInExport(source, export, doubts);
+    if (!doubts.warnings().isEmpty()) {
+      recordLoss("an SDK's metrics count spans that it has dropped; raise OTEL_BSP_MAX_QUEUE_SIZE");
+    }
+  }
+
   private void keep(String source, byte[] export, List<OtlpSpan> added, boolean isDoubted)
       throws ImportException, IOException {
     if (spans.all().size() + added.size() > MAX_SPANS) {

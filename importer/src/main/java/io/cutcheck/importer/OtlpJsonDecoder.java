@@ -94,7 +94,11 @@ final class OtlpJsonDecoder {
       switch (JsonMessageReader.plainName(entry.getKey())) {
         case "resourcespans", "batches" -> addResources(place, value, below);
         case "result", "trace" -> addRequest(place, value, below);
-        case "resourcemetrics", "resourcelogs", "resourceprofiles" -> otherSignals = true;
+        case "resourcemetrics" -> {
+          otherSignals = true;
+          DroppedSpans.findInJson(source, value, doubts);
+        }
+        case "resourcelogs", "resourceprofiles" -> otherSignals = true;
         case "dictionary", "metrics" -> {}
         case "status", "message" -> doubtPartial(place, request);
         default -> skip(place, request, entry.getKey());

@@ -43,7 +43,7 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
           "(?<pattern>[ \\t]*)\\n(?<delimiter>.*\\(\\?P?<trace>.*)\\n", Pattern.UNIX_LINES);
 
   private static final Pattern ESCAPE_IN_PATTERN =
-      Pattern.compile("\\e|\\\\(x1[bB]|u001[bB]|033|e)");
+      Pattern.compile("\\e|#033|\u241b|\\\\\\^\\\\\\[|\\\\(x1[bB]|u001[bB]|033|e)");
 
   static ShiVizFile read(
       String name,
@@ -96,7 +96,7 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
     return ESCAPE_IN_PATTERN.matcher(stated).find() ? text : TerminalText.withoutCodes(text);
   }
 
-  /** By the first of the patterns that fit best. */
+  /** By the pattern that fits best. No choice is made between known layouts that fit alike. */
   private static List<LogSection> bestReading(
       String name,
       String text,
@@ -109,12 +109,16 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
     ImportException firstRefusal = null;
     List<LogSection> best = null;
     String chosen = null;
+    String rival = null;
     for (String pattern : patterns) {
       try {
         List<LogSection> sections = parser(name, text, pattern).sections(start, divider);
         if (best == null || misfit(sections) < misfit(best)) {
           best = sections;
           chosen = pattern;
+          rival = null;
+        } else if (misfit(sections) == misfit(best) && !labels(sections).equals(labels(best))) {
+          rival = pattern;
         }
         if (misfit(best) == 0) {
           break;
@@ -129,10 +133,19 @@ record ShiVizFile(List<LogSection> sections, DelimiterOrigin origin, boolean has
               firstRefusal.getMessage() + "; no known layout fits, so give --pattern")
           : firstRefusal;
     }
+    if (rival != null && patterns.equals(KNOWN_LAYOUTS)) {
+      throw new ImportException(
+          "%s: an event's text may be the line after its clock, or the line before; give --pattern '%s' or --pattern '%s'"
+              .formatted(name, chosen, rival));
+    }
     if (patterns.size() > 1) {
       notes.add("read with the pattern " + chosen);
     }
     return best;
+  }
+
+  private static List<String> labels(List<LogSection> sections) {
+    return sections.stream().flatMap(it -> it.events().stream()).map(it -> it.label()).toList();
   }
 
   /**

@@ -39,6 +39,7 @@ final class ShiVizParser {
   private final String text;
   private final JavaScriptPattern pattern;
   private final int[] lineEnds;
+  private Set<String> matchedHosts;
 
   /**
    * The events between two delimiters.
@@ -159,7 +160,7 @@ final class ShiVizParser {
         match.find();
         read = match.end()) {
       mayGoOn = match.hitEnd() && !endsWithClock();
-      skip(read, match.start(), skippedLines);
+      skip(read, match.start(), events.isEmpty(), skippedLines);
       ClockedEvent entry = entry(match);
       events.add(entry);
       cutOff = pattern.start(match, "event") == text.length() && text.endsWith("\n");
@@ -170,7 +171,7 @@ final class ShiVizParser {
         withClocks.merge(entry.line(), rest.toString(), (one, other) -> one + " " + other);
       }
     }
-    skip(read, end, skippedLines);
+    skip(read, end, events.isEmpty(), skippedLines);
     OptionalInt unendedLine =
         end == text.length() ? unendedLine(read, mayGoOn) : OptionalInt.empty();
     return new LogSection(file, title, events, skippedLines, withClocks, cutOff, unendedLine);
@@ -210,18 +211,54 @@ final class ShiVizParser {
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */
-  private void skip(int start, int end, List<Integer> skippedLines) throws ImportException {
+  private void skip(int start, int end, boolean isHeader, List<Integer> skippedLines)
+      throws ImportException {
     Matcher clock = LIKE_A_CLOCK.matcher(text).region(start, end);
-    if (clock.find()) {
-      throw new ImportException(
-          file,
-          lineAt(clock.start()),
-          "the pattern does not match this text, which has a clock: " + clock.group());
+    while (clock.find()) {
+      if (!isHeader || countsAHost(clock)) {
+        throw new ImportException(
+            file,
+            lineAt(clock.start()),
+            "the pattern does not match this text, which has a clock: " + clock.group());
+      }
     }
     Matcher word = WORD.matcher(text).region(start, end);
     if (word.find()) {
       skippedLines.add(lineAt(word.start()));
     }
+  }
+
+  /**
+   * A header's settings may be numbers too. A clock has a known host, or one that its line names.
+   */
+  private boolean countsAHost(MatchResult numbers) {
+    if (matchedHosts == null) {
+      matchedHosts =
+          pattern
+              .matcher(text)
+              .results()
+              .map(it -> captured(it, "host"))
+              .collect(Collectors.toSet());
+    }
+    int index = lineAt(numbers.start()) - 1;
+    String line =
+        text.substring(
+            index == 0 ? 0 : lineEnds[index - 1],
+            index < lineEnds.length ? lineEnds[index] : text.length());
+    return matchedHosts.isEmpty()
+        || COUNT
+            .matcher(numbers.group())
+            .results()
+            .map(count -> count.group(1))
+            .anyMatch(key -> matchedHosts.contains(key) || hasTwice(line, key));
+  }
+
+  private static boolean hasTwice(String line, String word) {
+    return Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)")
+            .matcher(line)
+            .results()
+            .count()
+        > 1;
   }
 
   private ClockedEvent entry(MatchResult match) throws ImportException {

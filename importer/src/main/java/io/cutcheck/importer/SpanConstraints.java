@@ -26,9 +26,6 @@ import java.util.function.Function;
  * to one tick early, and two times that are less than a tick apart may be in either order.
  */
 final class SpanConstraints {
-  /** Millisecond and microsecond clocks, in nanoseconds. */
-  private static final long[] COARSE_TICKS = {1_000_000, 1_000};
-
   /** Bounds the work where thousands of siblings start within one tick. */
   private static final int MOST_EARLIER_SIBLINGS = 32;
 
@@ -85,7 +82,7 @@ final class SpanConstraints {
     own.forEach(span -> split(span, points));
     pointsByTime.put(process, new TreeMap<>());
     points.forEach(point -> pointsByTime.get(process).put(point.time, point));
-    long tick = tick(own);
+    long tick = ClockResolution.of(own, points);
     ticks.put(process, tick);
     own.forEach(span -> endBeforeParent(span, tick));
     groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
@@ -110,16 +107,6 @@ final class SpanConstraints {
   private static void append(SpanPoint point, List<SpanPoint> points) {
     point.certainlyAfter.add(points.getLast());
     points.add(point);
-  }
-
-  /** The clock's resolution: the coarsest unit in which most starts are whole numbers. */
-  private static long tick(List<OtlpSpan> own) {
-    for (long tick : COARSE_TICKS) {
-      if (2 * own.stream().filter(span -> span.start() % tick == 0).count() > own.size()) {
-        return tick;
-      }
-    }
-    return 1;
   }
 
   private void orderAfterCauses(OtlpSpan span) {

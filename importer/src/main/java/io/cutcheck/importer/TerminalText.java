@@ -13,10 +13,15 @@ final class TerminalText {
           "\\e(\\[[0-?]*+[ -/]*+[@-~]|\\][^\\a\\e\\n"
               + "]*+(\\a|\\e\\\\)|[ -/]*+[0-Z\\\\^-~])|[\\x0e\\x0f]");
 
+  /** Colours, with the escape as syslog, JSON, a string's literal or {@code cat -v} spells it. */
+  private static final Pattern SPELT_OUT =
+      Pattern.compile(
+          "(#033|\\^\\[|\u241b|\\\\(033|x1[bB]|u001[bB]|u\\{1b}|e))(\\[[0-9;:]*+[mK](#017)?|\\(B)");
+
   private TerminalText() {}
 
   static String withoutCodes(String text) {
-    return CODE.matcher(text).replaceAll("");
+    return CODE.matcher(SPELT_OUT.matcher(text).replaceAll("")).replaceAll("");
   }
 
   /** Also without whatever is invisible at its ends. */

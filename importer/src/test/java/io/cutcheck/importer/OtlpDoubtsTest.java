@@ -3,6 +3,7 @@ package io.cutcheck.importer;
 import static io.cutcheck.importer.OtlpImporterTest.export;
 import static io.cutcheck.importer.OtlpImporterTest.read;
 import static io.cutcheck.importer.OtlpImporterTest.rounded;
+import static io.cutcheck.importer.OtlpImporterTest.span;
 import static io.cutcheck.importer.OtlpImporterTest.timed;
 import static io.cutcheck.importer.ShiVizImporterTest.trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -49,6 +50,21 @@ class OtlpDoubtsTest {
         arguments(
             DoubtKind.GUESSED_ORDER,
             export("web", rounded("a", "", "1", 1, 5.5) + "," + rounded("b", "", "1", 5, 9))),
+        arguments(DoubtKind.LOST_EVENTS, SOUND + processedSpans(true)),
+        arguments(
+            DoubtKind.GUESSED_ORDER,
+            export(
+                "web",
+                span("a", "", "1", 200_317, 1_000_000, "")
+                    + ","
+                    + span("b", "", "1", 1_300_771, 3_000_000, ""))),
+        arguments(
+            DoubtKind.GUESSED_ORDER,
+            export(
+                "web",
+                span("a", "", "1", 200_317, 1_400_001, "")
+                    + ","
+                    + span("b", "", "1", 1_000_000, 3_000_771, ""))),
         arguments(DoubtKind.ODD_TIMES, with("", "1", ",'events':[{'timeUnixNano':99000000}]")),
         arguments(
             DoubtKind.ODD_TIMES,
@@ -215,5 +231,13 @@ class OtlpDoubtsTest {
             + ","
             + pair("sampler.param", "double", rate);
     return with("", "1", ",'attributes':[" + marks + "]");
+  }
+
+  static String processedSpans(boolean dropped) {
+    return """
+    {"resourceMetrics":[{"scopeMetrics":[{"scope":{"name":"sdk"},"metrics":[
+      {"name":"processedSpans","sum":{"dataPoints":[{"asInt":"442","attributes":[%s]}]}}]}]}]}
+    """
+        .formatted(pair("dropped", "bool", String.valueOf(dropped)));
   }
 }

@@ -14,6 +14,7 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
 import io.opentelemetry.exporter.otlp.trace.OtlpGrpcSpanExporter;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
+import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.trace.v1.ScopeSpans;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
@@ -97,6 +98,39 @@ class OtlpReceiverTest {
     ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("3 exports were refused"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void spansThatAnSdkCountsAsDroppedLeaveTheRunUnsealed(boolean dropped) throws Exception {
+    try (OtlpReceiver receiver = new OtlpReceiver(ANY_PORT, importer)) {
+      post(receiver, "/v1/traces", "application/json", ONE_SPAN);
+      String metrics = OtlpDoubtsTest.processedSpans(dropped);
+      assertThat(post(receiver, "/v1/metrics", "application/json", metrics)).isEqualTo(200);
+    }
+
+    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    assertThat(ShiVizImporterTest.trace(imported).sealed()).isEqualTo(!dropped);
+  }
+
+  @Test
+  void soDoTheyInProtobufAndUnderTheNewerName() throws Exception {
+    var metrics = MetricsData.newBuilder();
+    metrics
+        .addResourceMetricsBuilder()
+        .addScopeMetricsBuilder()
+        .addMetricsBuilder()
+        .setName("otel.sdk.processor.span.processed")
+        .getSumBuilder()
+        .addDataPointsBuilder()
+        .setAsInt(1)
+        .addAttributesBuilder()
+        .setKey("error.type");
+    importer.add("spans", ONE_SPAN.getBytes(UTF_8));
+    importer.addMetrics("metrics", metrics.build().toByteArray());
+
+    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();
   }
 
   /** Each is a few kilobytes, and under the limit on bytes when it is decompressed. */

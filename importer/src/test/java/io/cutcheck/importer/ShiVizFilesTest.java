@@ -44,6 +44,8 @@ class ShiVizFilesTest {
         "(?<host>\\w) (?<clock>{.*}) \\x1b\\[1m(?<event>.*)\n\n"
             + "a {'a':1} \033[1menter\nb {'b':1} \033[1mleave\n",
         "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
+        "a {'a':1}\n#033[32menter#033[0m\nb {'b':1}\n^[[1;31mleave^[(B^[[m\n",
+        "a {'a':1}\n\\x1b[32menter\\033[0m\nb {'b':1}\n\\e[1mleave\\e[K\n",
         MARK + A + MARK + B,
         "a {'a':1} \renter\rb {'b':1}\rleave\r",
         "16 " + MARK + "17 " + A + "18 " + MARK + "19 " + B,
@@ -113,7 +115,6 @@ class ShiVizFilesTest {
     for (String start : List.of("", "\n", MARK)) {
       assertThat(trace(read(start + A + "b {'b':1}\n")).sealed()).isFalse();
     }
-    assertThat(labels(read("a banner\n" + A + B + "more\n"))).containsExactly("enter leave");
     assertThat(trace(read(A + "b {'b':1}\n\n")).sealed()).as("an empty text").isTrue();
     assertThat(trace(read("=== a ===\n" + A + "=== b ===\n" + B)).warnings())
         .singleElement()
@@ -145,6 +146,54 @@ class ShiVizFilesTest {
             Optional.of("(?<host>\\w) (?<clock>{[^}]*}) <(?<event>[^>]*)>"), Optional.empty());
     importer.add("app.log", "a {\"a\":1} <enter>\nb {\"b\":1} <leave>".getBytes(UTF_8));
     assertThat(importer.finish(ImportOptions.NONE).warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS + "done\n", "a banner\n" + A + B + "more\n"})
+  void aFileThatTwoLayoutsReadAlikeWellIsRefused(String file) {
+    assertThatThrownBy(() -> read(file))
+        .hasMessageContainingAll(TEXT_FIRST, ShiVizImporter.GOVECTOR_PATTERN);
+  }
+
+  @Test
+  void partsGoTogetherByTheirNamesThoughSomeAreEmptyOrInAnotherOrder() throws Exception {
+    String a = "=== 1 ===\na {'a':1}\nread\n=== 2 ===\n" + A + "=== 3 ===\n";
+    String third = "=== 3 ===\nb {'b':1}\nwrite\n";
+
+    for (String b :
+        List.of("=== 1 ===\n=== 2 ===\n" + B + third, third + "=== 2 ===\n" + B + "=== 1 ===\n")) {
+      assertThat(labels(read(a, b))).containsExactly("read", "enter leave", "write");
+    }
+  }
+
+  @Test
+  void phasesOfOneRunStayTogether() throws Exception {
+    String a = "=== 1 ===\n" + A + "=== 2 ===\n";
+
+    assertThat(labels(read(a, "=== 1 ===\n=== 2 ===\n" + B))).containsExactly("enter leave");
+  }
+
+  @Test
+  void partsThatMayNotBelongTogetherAreRefused() {
+    assertThatThrownBy(
+            () ->
+                read("=== 1 ===\n" + A + "=== 2 ===\n" + A, "=== 2 ===\n" + B + "=== 3 ===\n" + B))
+        .hasMessageContaining("not by their names");
+    String a = MARK + MARK + A + MARK + A;
+    String b = MARK + B + MARK + B + MARK;
+    assertThatThrownBy(() -> read(a, b)).hasMessageContaining("some parts have no events");
+    assertThatThrownBy(() -> read(a + b)).hasMessageContaining("some parts have no events");
+  }
+
+  @Test
+  void settingsAreNoClockUnlessTheyCountAHost() throws Exception {
+    String header = ShiVizImporter.GOVECTOR_PATTERN + "\n\n{'seed':41,'nodes':1}\n";
+    assertThat(labels(read(header + A + B))).containsExactly("enter leave");
+
+    for (String lost : List.of("{'a':2}", "c:{'c':1}")) {
+      assertThatThrownBy(() -> read(header + lost + "\n" + A + B))
+          .hasMessageContaining("which has a clock");
+    }
   }
 
   @Test
