@@ -10,7 +10,7 @@ _unstarted = set()
 
 
 def mark_incomplete(log):
-    """Leaves a file beside the log, which stops its run from being sealed, and of which cutcheck warns."""
+    """Leaves a file beside the log, which stops its run from being sealed, and for which cutcheck rejects it."""
     mark = log.with_name(log.name + _MARK)
     try:
         mark.touch()
@@ -18,6 +18,11 @@ def mark_incomplete(log):
         # On a full disk a rename may still work. The caller is about to raise in any case.
         with contextlib.suppress(OSError):
             log.rename(mark)
+
+
+def pending_mark(log):
+    """Such a file, for as long as an event waits to be written: the program may never get to it."""
+    return log.with_name(f"{log.stem} (interrupted).jsonl{_MARK}")
 
 
 def mark_unstarted(folder, name):

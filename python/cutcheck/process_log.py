@@ -1,14 +1,18 @@
 """The log of one process."""
 
+import collections
+import contextlib
+import copy
 import functools
 import json
 import os
 import re
 import threading
 import time
+import uuid
 from pathlib import Path
 
-from .log_files import mark_incomplete, mark_unstarted, require_complete, unmark_unstarted, whole_lines
+from .log_files import mark_incomplete, mark_unstarted, pending_mark, require_complete, unmark_unstarted, whole_lines
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
@@ -36,6 +40,7 @@ class ProcessLog:
     loses none. Log a change while you hold the lock that guards it. A value is an int, a bool, a
     str, an Enum, or a dict of those. The object may be passed to child processes, of which one at a
     time may write. If a call raises, the log takes no more events, and its run can't be sealed.
+    A signal handler or finalizer that interrupts an event may log too: its event follows that one.
 
     With resume=True an existing log goes on with an event labelled "restart", after which the
     state is the one given, except that the `durable` variables keep the values that they had.
@@ -61,6 +66,10 @@ class ProcessLog:
         self._ended = False
         self._failure = None
         self._lock = threading.RLock()
+        self._steps = collections.deque()
+        self._busy = False
+        self._deferred = False
+        self._run_has_ended = False
         folder.mkdir(parents=True, exist_ok=True)
         require_complete(self._path)
         try:
@@ -100,27 +109,60 @@ class ProcessLog:
         if not all(id and isinstance(id, str) for id in ids):
             raise ValueError(f"{self.name}: {receive!r} is no message id")
         with self._lock:
-            self._catch_up()
-            seq = self._events + 1
-            before = {**self._state.values, **(set or {})} if add else {}
-            sums = {name: before.get(name, 0) + by for name, by in (add or {}).items()}
-            changes = self._state.changes({**(set or {}), **sums}, put or {})
-            messages = [_message(f"{self.name}#{seq}.{n}", *one) for n, one in enumerate(send)]
-            parts = {
-                "label": label and str(label),
-                "recv": [id for id in ids if id not in self._received],
-                "recv_again": [id for id in ids if id in self._received],
-                "set": changes,
-                "send": messages,
-            }
-            line = {key: part for key, part in parts.items() if part}
-            if line:
-                now = self.clock() if self.clock else time.time_ns() // 1_000_000
-                self._write({"seq": seq, **line, "ts": now})
-                self._events = seq
-                self._state.apply(changes)
-                self._received.update(ids)
-            return [message["id"] for message in messages]
+            if self._busy:  # It is written later, so its ids can't have its number.
+                prefix = f"{self.name}#{uuid.uuid4().hex}"
+                send = [_fixed(f"{prefix}.{n}", *one) for n, one in enumerate(send)]
+                self._in_turn(self._append, label, ids, *copy.deepcopy((set, put, add)), send, [])
+                return [id for _, _, id in send]
+            sent = []
+            self._in_turn(self._append, label, ids, set, put, add, send, sent)
+            return sent
+
+    def _in_turn(self, step, *arguments):
+        """Takes a step now or, if this thread is in the middle of another, as soon as that has ended."""
+        with self._lock:
+            self._steps.append((step, arguments))
+            if self._busy:
+                self._deferred = True
+                pending_mark(self._path).touch()
+                return
+            while self._steps:
+                try:
+                    self._busy = True
+                    while self._steps:
+                        step, arguments = self._steps.popleft()
+                        step(*arguments)
+                    if self._deferred:
+                        self._deferred = False
+                        pending_mark(self._path).unlink(missing_ok=True)
+                except BaseException:
+                    self._steps.clear()
+                    raise
+                finally:
+                    self._busy = False
+
+    def _append(self, label, ids, set, put, add, send, sent):
+        self._catch_up()
+        seq = self._events + 1
+        before = {**self._state.values, **(set or {})} if add else {}
+        sums = {name: before.get(name, 0) + by for name, by in (add or {}).items()}
+        changes = self._state.changes({**(set or {}), **sums}, put or {})
+        messages = [_message(f"{self.name}#{seq}.{n}", *one) for n, one in enumerate(send)]
+        parts = {
+            "label": label and str(label),
+            "recv": [id for id in ids if id not in self._received],
+            "recv_again": [id for id in ids if id in self._received],
+            "set": changes,
+            "send": messages,
+        }
+        line = {key: part for key, part in parts.items() if part}
+        if line:
+            now = self.clock() if self.clock else time.time_ns() // 1_000_000
+            self._write({"seq": seq, **line, "ts": now})
+            self._events = seq
+            self._state.apply(changes)
+            self._received.update(ids)
+        sent.extend(message["id"] for message in messages)
 
     @_logs_an_event
     def set(self, /, **variables):
@@ -150,14 +192,22 @@ class ProcessLog:
         for name in durable:
             if not isinstance(name, str):
                 raise TypeError(f"{self.name}: {name!r} is no variable's name")
-        with self._lock:
-            self._catch_up()
-            values = {**self._state.zeros(), **self._initial}
-            self.event(label, set={name: values[name] for name in values if name not in durable})
+        self._in_turn(self._append_reset, label, durable)
+
+    def _append_reset(self, label, durable):
+        self._catch_up()
+        values = {**self._state.zeros(), **self._initial}
+        self._append(label, (), {name: values[name] for name in values if name not in durable}, None, None, (), [])
 
     def close(self):
-        """Ends the log with its number of events, unless a child process has taken it over."""
-        with self._lock, self._file:
+        """Ends the log with its number of events, unless a child process has taken it over.
+
+        Logging to it afterwards fails, and its run then lacks that event.
+        """
+        self._in_turn(self._end)
+
+    def _end(self):
+        with contextlib.closing(self._file):
             if self._failure:
                 raise OSError(f"{self._path} lacks an event") from self._failure
             require_complete(self._path)
@@ -171,10 +221,10 @@ class ProcessLog:
         self.close()
 
     def __getstate__(self):
-        return {key: value for key, value in vars(self).items() if key not in ("_lock", "_file")}
+        return {key: value for key, value in vars(self).items() if key not in ("_lock", "_file", "_steps")}
 
     def __setstate__(self, fields):
-        vars(self).update(fields, _lock=threading.RLock())
+        vars(self).update(fields, _lock=threading.RLock(), _steps=collections.deque(), _busy=False, _deferred=False)
         self._file = self._path.open("ab", buffering=0)
 
     def _write(self, line):
@@ -187,7 +237,7 @@ class ProcessLog:
 
     def _abandon(self, failure):
         with self._lock:
-            if not (self._failure or self._file.closed or self._ended):
+            if not (self._failure or self._file.closed and self._run_has_ended):
                 self._failure = failure
                 mark_incomplete(self._path)
 
@@ -205,6 +255,10 @@ class ProcessLog:
             self._size += len(text)
             if not text.endswith(b"\n"):
                 self._size += self._file.write(b"\n")
+
+
+def _fixed(default_id, to, fields=None, id=None):
+    return to, dict(fields or {}), id or default_id
 
 
 def _message(default_id, to, fields=None, id=None):

@@ -44,6 +44,7 @@ class RunLog:
             self._closed = True
             with contextlib.ExitStack() as logs:
                 for log in self._logs.values():
+                    log._run_has_ended = True
                     logs.callback(log.close)
             seal(self.folder)
 

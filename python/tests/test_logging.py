@@ -214,3 +214,51 @@ def test_durable_names_are_whole_names_however_they_are_given(tmp_path, durable)
 def test_a_crash_refuses_what_is_no_name(tmp_path):
     with pytest.raises(TypeError, match="no variable's name"):
         ProcessLog(tmp_path, "a", {"term": 0}).crash(("term",))
+
+
+def test_a_log_may_be_closed_before_its_run(tmp_path):
+    with RunLog(tmp_path) as run, run.process("a", x=0) as a:
+        a.set(x=1)
+    a.close()
+    with pytest.raises(OSError, match="closed"):
+        a.set(x=2)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["a.jsonl", "manifest.json"]
+
+
+@pytest.mark.parametrize("closer", [lambda log: log, lambda log: pickle.loads(pickle.dumps(log))])
+def test_an_event_for_a_closed_log_is_missed(tmp_path, closer):
+    run = RunLog(tmp_path)
+    closer(run.process("a", x=0)).close()
+    with pytest.raises(OSError, match="closed"):
+        run.process("a").set(x=1)
+    with pytest.raises(OSError, match="lacks an event"):
+        run.close()
+
+
+def interrupt_next_event(log, handler):
+    def clock():
+        log.clock = lambda: 7
+        handler()
+        return 7
+
+    log.clock = clock
+
+
+def test_a_handler_that_interrupts_an_event_logs_after_it(tmp_path):
+    sent = []
+    with RunLog(tmp_path) as run:
+        a = run.process("a", x=0)
+
+        def handler():
+            sent.append(a.send("a", add={"x": 10}))
+            with pytest.raises(OSError, match="lacks an event"):  # As if it were killed here.
+                seal(tmp_path)
+            a.crash()
+            a.close()
+
+        interrupt_next_event(a, handler)
+        sent.insert(0, a.send("a", set={"x": 1}))
+    _, *events, end = map(json.loads, (tmp_path / "a.jsonl").read_text().splitlines())
+    assert [(event["seq"], event["set"]["x"]) for event in events] == [(1, 1), (2, 11), (3, 0)]
+    assert [event["send"][0]["id"] for event in events[:2]] == sent != sent[::-1]
+    assert end == {"end": 3}

@@ -8,7 +8,7 @@ import java.util.Iterator;
 
 /**
  * A file beside a log that lacks an event. It stops any program from sealing the run, and cutcheck
- * warns of it. The Python library has the same.
+ * rejects the run. The Python library has the same.
  */
 final class IncompleteMark {
   private static final String SUFFIX = ".lacks-an-event";

@@ -23,6 +23,7 @@ final class LogAppender {
   private Throwable failure;
   private boolean marked;
   private boolean closed;
+  private boolean runHasEnded;
 
   LogAppender(Path path, boolean mayExist) {
     this.path = path;
@@ -60,7 +61,7 @@ final class LogAppender {
 
   /** Refuses all further lines, the last one too, because an event is missing. */
   synchronized void abandon(Throwable why) {
-    if (failure == null && !closed) {
+    if (failure == null && !(closed && runHasEnded)) {
       failure = why;
       try {
         IncompleteMark.leave(path);
@@ -68,6 +69,11 @@ final class LogAppender {
         why.addSuppressed(e);
       }
     }
+  }
+
+  /** What it refuses from now on, once it is closed, happened after the run and is not missed. */
+  synchronized void endRun() {
+    runHasEnded = true;
   }
 
   /** Says whether an event is missing for now, in case this program is killed. */

@@ -149,6 +149,10 @@ public final class ProcessLog implements AutoCloseable {
     return initialState;
   }
 
+  void endRun() {
+    file.endRun();
+  }
+
   /** Checks a part of an event. The caller may swallow a refusal, and later be killed. */
   <T> T checked(Supplier<T> part) {
     try {
@@ -206,7 +210,8 @@ public final class ProcessLog implements AutoCloseable {
   }
 
   /**
-   * Ends the log with its number of events. Logging to it afterwards fails.
+   * Ends the log with its number of events. Logging to it afterwards fails, and its run then lacks
+   * that event.
    *
    * @throws IllegalStateException if an event is missing from it; it then is left unsealed
    */

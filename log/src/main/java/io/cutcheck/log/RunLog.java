@@ -70,6 +70,7 @@ public final class RunLog implements AutoCloseable {
       return;
     }
     closed = true;
+    logs.values().forEach(ProcessLog::endRun);
     RuntimeException failure = null;
     for (ProcessLog log : logs.values()) {
       try {

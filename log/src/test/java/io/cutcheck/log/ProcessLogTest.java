@@ -121,7 +121,8 @@ class ProcessLogTest {
     assertThatThrownBy(() -> confused.set("x", "one")).hasMessageContaining("another type");
     assertThatThrownBy(() -> confused.set("y", 1)).hasMessageContaining("lacks an event");
     assertThatThrownBy(run::close).hasStackTraceContaining("never ended with log()");
-    assertThat(read().sealed()).isFalse();
+    assertThat(folder.resolve("manifest.json")).doesNotExist();
+    assertThatThrownBy(this::read).hasMessageContaining("lacks an event");
   }
 
   @Test
@@ -315,5 +316,25 @@ class ProcessLogTest {
 
   private Trace read() throws Exception {
     return Traces.read(RunSource.of(folder));
+  }
+
+  @Test
+  void anEventForAClosedLogIsMissedWhileTheRunGoesOn() {
+    RunLog run = RunLog.create(folder);
+    run.process("a").close();
+
+    assertThatThrownBy(() -> run.process("a").set("x", 1)).hasMessageContaining("is closed");
+    assertThatThrownBy(run::close).hasMessageContaining("lacks an event");
+    assertThatThrownBy(() -> RunLog.seal(folder)).hasMessageContaining("a.jsonl.lacks-an-event");
+  }
+
+  @Test
+  void butNotAfterItsEnd() {
+    RunLog run = RunLog.create(folder);
+    ProcessLog log = run.process("a");
+    run.close();
+
+    assertThatThrownBy(() -> log.set("x", 1)).hasMessageContaining("is closed");
+    assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
   }
 }
