@@ -71,17 +71,18 @@ class Client:
         url = _url("runs", run, suite=suite, batch=batch)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
-            if archive.is_dir():
-                archive = Path(scratch, "run.tar")
-                try:
+            try:
+                if archive.is_dir():
+                    archive = Path(scratch, "run.tar")
                     with tarfile.open(archive, "w", dereference=True) as tar:
                         real = Path(logs).resolve()
                         _pack(tar, Path(logs), "run", {real, *real.parents})
-                except OSError:
-                    if batch is not None:  # It gets something to reject instead, lest it pass without the run.
-                        with contextlib.suppress(ClusterError, TimeoutError):
-                            self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
-                    raise
+                archive.open("rb").close()
+            except OSError:
+                if batch is not None:  # It gets something to reject instead, lest it pass without the run.
+                    with contextlib.suppress(ClusterError, TimeoutError):
+                        self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
+                raise
             answer = self._call("PUT", url, archive, "application/x-tar")
         for warning in (answer or {}).get("warnings", ()):
             warnings.warn(f"{run}: {warning}", stacklevel=2)

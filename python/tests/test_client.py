@@ -60,10 +60,12 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     (run.folder / "b.jsonl").symlink_to(tmp_path / "nowhere")
     with pytest.raises(FileNotFoundError):
         client.upload("r3", run.folder, batch="unpacked")
+    with pytest.raises(FileNotFoundError):
+        client.upload("never-made", tmp_path / "nowhere", batch="unpacked")
     with pytest.raises(ClusterError):
         client.upload("night/r4", tmp_path / "cluster" / "cluster.json", batch="unpacked")
     with urllib.request.urlopen(nodes[0]["url"] + "/v1/batches/unpacked") as batch:
-        assert len(json.load(batch)["rejected"]) == 2
+        assert len(json.load(batch)["rejected"]) == 3
 
     os.kill(nodes[0]["pid"], signal.SIGSTOP)  # Its connections stay open, and nothing comes of them.
     impatient = Client([node["url"] for node in nodes], timeout=60)

@@ -1,7 +1,6 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.trace.AmbiguousRuns;
-import io.cutcheck.trace.ArchivedLogs;
 import io.cutcheck.trace.FolderOfRuns;
 import io.cutcheck.trace.RunCopies;
 import java.io.IOException;
@@ -21,20 +20,13 @@ final class LocalRuns {
    *
    * @param counted whether the runs join a batch. If not, those named one by one are all kept, as
    *     {@code check} keeps them
-   * @param batchSize how many runs the user has declared, or 0
    */
-  static Map<String, List<Path>> find(
-      List<String> arguments, boolean counted, int batchSize, PrintWriter err) throws IOException {
+  static Map<String, List<Path>> find(List<String> arguments, boolean counted, PrintWriter err)
+      throws IOException {
     try {
       var found = new LinkedHashMap<String, List<Path>>();
       for (String argument : arguments) {
-        List<Path> runs = expand(Path.of(argument), arguments.size() == 1 ? batchSize : 0);
-        found.put(argument, runs);
-        for (Path run : runs) {
-          for (Path archive : ArchivedLogs.ignoredIn(run, run.equals(Path.of(argument)))) {
-            tell(err, archive + " is ignored: logs in an archive inside a run are not checked");
-          }
-        }
+        found.put(argument, expand(Path.of(argument), counted));
       }
       Map<Path, Path> copies =
           counted || found.keySet().stream().anyMatch(it -> isFolderOfRuns(it, found.get(it)))
@@ -54,7 +46,8 @@ final class LocalRuns {
     }
   }
 
-  private static List<Path> expand(Path argument, int batchSize) throws IOException, AmbiguousRuns {
+  private static List<Path> expand(Path argument, boolean counted)
+      throws IOException, AmbiguousRuns {
     // No command line has room for a farm's runs.
     if (argument.endsWith("*") && !Files.exists(argument)) {
       List<Path> runs = FolderOfRuns.everyRunIn(argument.resolveSibling(""));
@@ -63,8 +56,11 @@ final class LocalRuns {
       }
       return runs;
     }
-    InputFiles.run(argument);
-    List<Path> inside = FolderOfRuns.runsIn(argument, batchSize);
+    // A batch must hear of a run that is missing, lest it pass without it.
+    if (!counted) {
+      InputFiles.run(argument);
+    }
+    List<Path> inside = FolderOfRuns.runsIn(argument);
     return inside.isEmpty() ? List.of(argument) : inside;
   }
 

@@ -1,19 +1,26 @@
 package io.cutcheck.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.SavedPage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The options of every command that prints verdicts. */
 final class ResultOptions {
+  private static final Pattern RESULT =
+      Pattern.compile("<(\\?xml|testsuite|!doctype|!DOCTYPE|html)");
+
   @Option(names = "--json", description = "Print one JSON report a line.")
   private boolean json;
 
@@ -80,9 +87,17 @@ final class ResultOptions {
     }
   }
 
-  /** As in {@code --html night/*.tar}, which would destroy the first run and pass without it. */
-  private static boolean isInput(Path file) {
-    return Files.isRegularFile(file) && file.toString().matches("(?is).*\\.(tar|toml)");
+  /**
+   * Only an earlier result is replaced, and the launcher agrees. {@code --html night/*} would else
+   * destroy the first run, and pass without it.
+   */
+  private static boolean isInput(Path file) throws IOException {
+    if (!Files.isRegularFile(file) || Files.size(file) == 0) {
+      return false;
+    }
+    try (InputStream content = Files.newInputStream(file)) {
+      return !RESULT.matcher(new String(content.readNBytes(64), ISO_8859_1)).lookingAt();
+    }
   }
 
   /** Without a name that the locale has garbled, which is some other file's. */

@@ -62,8 +62,8 @@ final class SubmitCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "RUN",
       description =
-          "A folder of logs, a tar of one, or a folder of numbered runs. 'FOLDER/*', quoted, takes"
-              + " runs of any names. With s3://BUCKET/PATH, whose last"
+          "A folder of logs, or a tar of one. 'FOLDER/*', quoted, takes each run in a folder."
+              + " With s3://BUCKET/PATH, whose last"
               + " part may have a *, the cluster fetches it.")
   private List<String> runs = List.of();
 
@@ -254,8 +254,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   private void findRuns() throws IOException {
     List<String> local = runs.stream().filter(run -> !S3Location.isOne(run)).toList();
-    int batchSize = declaredRuns == null ? 0 : declaredRuns;
-    localRuns.putAll(LocalRuns.find(local, batch != null, batchSize, spec.commandLine().getErr()));
+    localRuns.putAll(LocalRuns.find(local, batch != null, spec.commandLine().getErr()));
     List<String> names =
         localRuns.values().stream().flatMap(List::stream).map(this::nameOf).toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.

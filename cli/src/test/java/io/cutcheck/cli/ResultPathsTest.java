@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of the files that {@code --junit} and {@code --html} name. */
 class ResultPathsTest {
@@ -17,12 +17,13 @@ class ResultPathsTest {
   @TempDir private Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"--junit", "--html"})
-  void anOptionWhoseFileWasForgottenDoesNotTakeTheFirstRun(String option) throws Exception {
-    Path first = Files.writeString(folder.resolve("seed-1.tar"), "its logs");
+  @CsvSource({"--junit,seed-1.tar", "--html,seed-1.tar", "--html,seed-1", "--junit,a.jsonl"})
+  void anOptionWhoseFileWasForgottenDoesNotTakeTheFirstRun(String option, String name)
+      throws Exception {
+    Path first = Files.writeString(folder.resolve(name), "its logs");
     Ran ran = cutcheck("check", "--query", "possibly false", option, first, RUN);
     assertThat(ran.exit()).isEqualTo(2);
-    assertThat(ran.err()).contains("seed-1.tar: would be overwritten");
+    assertThat(ran.err()).contains(name + ": would be overwritten");
     assertThat(first).hasContent("its logs");
   }
 

@@ -158,7 +158,7 @@ class ManyRunsTest {
     for (String night : List.of("mon", "tue", "tue")) {
       run(folder.resolve(night), "seed-1", false);
       run(folder.resolve(night), "seed-2", "tue".equals(night));
-      assertThat(submit(folder.resolve(night), night).exit())
+      assertThat(submit(folder.resolve(night + "/*"), night).exit())
           .isEqualTo("tue".equals(night) ? 1 : 0);
     }
     assertThat(api.get("/v1/batches/tue").json().path("runs"))
@@ -199,13 +199,20 @@ class ManyRunsTest {
     Path run = run(night, "nested-run-1", false);
     Files.write(run.resolve("retry.tar"), tarOfRun(run(folder, "retry", true)));
 
-    Ran all = submit(night, "nested");
+    Ran all = submit(night.resolve("*"), "nested");
     Ran named = submit(run, "nested");
 
     assertThat(all.exit()).isEqualTo(2);
-    assertThat(all.err()).contains("retry.tar has other logs");
-    assertThat(named.exit()).isZero();
-    assertThat(named.err()).contains("retry.tar is ignored");
+    assertThat(all.out()).contains("retry.tar", "would be left out");
+    assertThat(named.exit()).isEqualTo(2);
+    assertThat(named.out()).contains("retry.tar", "would be left out");
+  }
+
+  @Test
+  void aBatchHearsOfARunThatIsMissing() throws Exception {
+    assertThat(submit(folder.resolve("never-made"), "missed").exit()).isEqualTo(2);
+
+    assertThat(api.get("/v1/batches/missed").is(200).json().path("rejected")).hasSize(1);
   }
 
   @Test
@@ -274,7 +281,7 @@ class ManyRunsTest {
     Files.write(night.resolve("run-1.tar"), tarOfRun(run(night, "run-1", false)));
     Files.createSymbolicLink(night.resolve("latest"), run(night, "run-2", false));
 
-    Ran ran = submit(night, "forms");
+    Ran ran = submit(night.resolve("*"), "forms");
 
     assertThat(ran.err()).contains("has 2 runs", "run-1.tar is left out");
     assertThat(api.get("/v1/batches/forms").json().path("runs"))

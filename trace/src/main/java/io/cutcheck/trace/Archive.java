@@ -19,12 +19,13 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The files of a folder or a tar that may matter to a run, readable in any order.
+ * The files of a folder or a tar, readable in any order.
  *
- * @param entries in order of path
+ * @param entries those whose names {@link #matters matter}, in order of path
+ * @param others the other files that have any content, in order of path
  * @param tar the open file, or null if they are in none. In a tar the logs may lie one folder down
  */
-record Archive(List<Entry> entries, Closeable tar) implements Closeable {
+record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implements Closeable {
   /** The most entries that are kept, whatever the limit on processes. */
   static final int MOST_ENTRIES = 1 << 17;
 
@@ -35,6 +36,9 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
 
   /** The same for one that is named like a log or a manifest. */
   static final String LIKE_A_LOG = "/misnamed.jsonl.folder";
+
+  /** The same for a file with {@link StrayLogs}. Every version rejects a log that lies so deep. */
+  static final String STRAY = "/has unread logs.jsonl";
 
   interface Content {
     InputStream open() throws IOException;
@@ -57,6 +61,23 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
 
   Archive {
     entries = entries.stream().sorted(Comparator.comparing(Entry::path)).toList();
+    others = others.stream().sorted(Comparator.comparing(Entry::path)).toList();
+  }
+
+  static Archive of(List<Entry> files, Closeable tar) {
+    return new Archive(
+        files.stream().filter(file -> matters(file.path)).toList(),
+        files.stream().filter(file -> file.size > 0 && !matters(file.path)).toList(),
+        tar);
+  }
+
+  /** What a tar must have to get the same report. */
+  List<Entry> packed(Runnable progressHook) throws IOException {
+    var files = new ArrayList<>(entries);
+    for (String path : StrayLogs.among(others, this, progressHook)) {
+      files.add(new Entry(path + STRAY, 0, InputStream::nullInputStream));
+    }
+    return files;
   }
 
   static Archive inMemory(Map<String, byte[]> files) {
@@ -64,8 +85,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     files.forEach(
         (path, bytes) ->
             entries.add(new Entry(path, bytes.length, () -> new ByteArrayInputStream(bytes))));
-    entries.removeIf(entry -> !matters(entry.path));
-    return new Archive(entries, null);
+    return of(entries, null);
   }
 
   /** Files on this machine, by the paths that they have in the run. */
@@ -73,11 +93,9 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
     var entries = new ArrayList<Entry>();
     for (var file : files.entrySet()) {
       Path place = file.getValue();
-      if (matters(file.getKey())) {
-        entries.add(new Entry(file.getKey(), Files.size(place), () -> Files.newInputStream(place)));
-      }
+      entries.add(new Entry(file.getKey(), Files.size(place), () -> Files.newInputStream(place)));
     }
-    return new Archive(entries, null);
+    return of(entries, null);
   }
 
   /** Links are followed: they are on the user's own disk. */
@@ -89,7 +107,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
       seen.add(above);
     }
     list(folder, "", entries, seen);
-    return new Archive(entries, null);
+    return of(entries, null);
   }
 
   private static void list(Path folder, String prefix, List<Entry> entries, Set<Path> seen)
@@ -102,7 +120,8 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
             matters(path)
                 ? Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
                 : Files.isDirectory(child);
-        if (matters(path) && Files.isRegularFile(child)) {
+        boolean isFile = Files.isRegularFile(child);
+        if (isFile && (matters(path) || Files.isReadable(child))) {
           entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
         } else if (isFolder && Files.isReadable(child)) {
           subfolders.put(path + "/", child);
@@ -111,7 +130,7 @@ record Archive(List<Entry> entries, Closeable tar) implements Closeable {
           }
         } else if (matters(path)) {
           entries.add(new Entry(path, 0, null));
-        } else if (isFolder || isOutOfReach(child)) {
+        } else if (isFile || isFolder || isOutOfReach(child)) {
           entries.add(new Entry(path + UNREADABLE, 0, InputStream::nullInputStream));
         }
         requireFew(entries);

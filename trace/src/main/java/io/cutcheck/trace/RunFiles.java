@@ -17,17 +17,25 @@ final class RunFiles implements Closeable {
     }
   }
 
+  private static final String STRAY =
+      "is a log by its content, or an archive that may hold logs, and would be left out: put each"
+          + " log beside the others as <process>.jsonl, or move this file out of the run";
+
   private final Archive archive;
   private final Runnable progressHook;
   final Runnable heapCheck;
   private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
-  private final List<String> ignored = new ArrayList<>();
+  private final boolean accepted;
+  private final List<Archive.Entry> ignored = new ArrayList<>();
+  private final List<String> strays = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
   private Archive.Entry manifest;
+  private String home;
 
   private RunFiles(Archive archive, RunSource source, Limits limits) {
     this.limits = limits;
+    this.accepted = source.accepted;
     this.heapCheck = source.heapCheck;
     this.progressHook =
         () -> {
@@ -65,13 +73,17 @@ final class RunFiles implements Closeable {
         entries.add(entry);
       }
     }
-    String home = archive.tar() != null ? home(entries) : "";
+    home = archive.tar() != null ? home(entries) : "";
     for (Archive.Entry entry : entries) {
-      String shown = entry.path().substring(entry.path().startsWith(home) ? home.length() : 0);
+      String shown = shown(entry.path());
       Compression compression = Compression.of(entry.name());
       boolean atHome = entry.folder().equals(home);
-      if (compression == null && !(atHome && entry.name().equals(Manifest.FILE))) {
-        ignored.add(shown);
+      if (!accepted && entry.name().endsWith(".jsonl.lacks-an-event")) {
+        malformed(shown, "its log lacks an event, since a call to log one has failed");
+      } else if (compression == null && !(atHome && entry.name().equals(Manifest.FILE))) {
+        ignored.add(entry);
+      } else if (entry.path().endsWith(Archive.STRAY)) {
+        malformed(shown.replace(Archive.STRAY, ""), STRAY);
       } else if (!atHome) {
         malformed(shown, "a log must lie with the others, at the top or in a tar's one top folder");
       } else if (entry.content() == null) {
@@ -94,6 +106,21 @@ final class RunFiles implements Closeable {
           BadLogException.tooLarge(logs.size() + " logs", "on processes", limits.processes());
       throw new RejectedRun(List.of(fault.at(null, 0)));
     }
+  }
+
+  /** Rejects a run that has {@link StrayLogs}. It may have to unpack large files. */
+  void examineOthers() throws IOException, RejectedRun {
+    var files = new ArrayList<Archive.Entry>(accepted ? List.of() : ignored);
+    files.addAll(archive.others());
+    StrayLogs.among(files, archive, progressHook).forEach(path -> strays.add(shown(path)));
+    if (!accepted) {
+      strays.forEach(file -> malformed(file, STRAY));
+      RejectedRun.throwIfAny(problems);
+    }
+  }
+
+  private String shown(String path) {
+    return path.substring(path.startsWith(home) ? home.length() : 0);
   }
 
   /** The top if a log lies there; otherwise the top folder of the first log that has one. */
@@ -147,8 +174,9 @@ final class RunFiles implements Closeable {
 
   List<String> warnings() {
     var warnings = new ArrayList<String>();
-    for (String file : ignored.subList(0, Math.min(ignored.size(), Problem.MOST))) {
-      warnings.add(warningOf(file));
+    strays.forEach(file -> warnings.add("the file " + BadLogException.quote(file) + " " + STRAY));
+    for (Archive.Entry file : ignored.subList(0, Math.min(ignored.size(), Problem.MOST))) {
+      warnings.add(warningOf(shown(file.path())));
     }
     if (ignored.size() > Problem.MOST) {
       warnings.add(ignored.size() - Problem.MOST + " more such files are ignored");
@@ -159,7 +187,7 @@ final class RunFiles implements Closeable {
   private static String warningOf(String file) {
     if (file.endsWith(Archive.UNREADABLE)) {
       String folder = file.substring(0, file.length() - Archive.UNREADABLE.length());
-      return BadLogException.quote(folder) + " can't be read, and may be a folder with logs";
+      return BadLogException.quote(folder) + " can't be read, and may hold logs";
     }
     if (file.endsWith(Archive.LIKE_A_LOG)) {
       String folder = file.substring(0, file.length() - Archive.LIKE_A_LOG.length());

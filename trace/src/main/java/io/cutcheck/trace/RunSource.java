@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -16,14 +17,17 @@ public final class RunSource {
 
   final Runnable progressHook;
   final Runnable heapCheck;
+  final boolean accepted;
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
-    this(name, opener, () -> {}, () -> {});
+    this(name, opener, () -> {}, () -> {}, false);
   }
 
-  private RunSource(String name, Opener opener, Runnable progressHook, Runnable heapCheck) {
+  private RunSource(
+      String name, Opener opener, Runnable progressHook, Runnable heapCheck, boolean accepted) {
+    this.accepted = accepted;
     this.heapCheck = heapCheck;
     this.progressHook = progressHook;
     this.name = name;
@@ -61,6 +65,13 @@ public final class RunSource {
     return Archive.matters(path);
   }
 
+  /** Whether a file with any other path can, as it begins. Reads little of it, and closes it. */
+  public static boolean mayHoldLogs(InputStream file) throws IOException {
+    try (FileContent content = FileContent.of(file)) {
+      return content.kind() != FileContent.Kind.NO_LOG;
+    }
+  }
+
   /** Files in memory, such as {@code "n1.jsonl"} with its text. */
   public static RunSource ofLogs(String name, Map<String, String> fileNameToText) {
     var files = new HashMap<String, byte[]>();
@@ -78,12 +89,17 @@ public final class RunSource {
    * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
    */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, opener, hook, heapCheck);
+    return new RunSource(name, opener, hook, heapCheck, accepted);
   }
 
   /** Calls the check before each buffer is read, and before each column is merged. It may throw. */
   public RunSource withHeapCheck(Runnable check) {
-    return new RunSource(name, opener, progressHook, check);
+    return new RunSource(name, opener, progressHook, check, accepted);
+  }
+
+  /** A run that is stored. It stays readable, with a warning, if it has logs under other names. */
+  public RunSource asAccepted() {
+    return new RunSource(name, opener, progressHook, heapCheck, true);
   }
 
   public String name() {

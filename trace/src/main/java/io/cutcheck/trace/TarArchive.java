@@ -120,7 +120,7 @@ final class TarArchive {
     }
     FileChannel channel = FileChannel.open(file);
     try {
-      return new Archive(new TarArchive(channel, limits).entries, channel);
+      return Archive.of(new TarArchive(channel, limits).entries, channel);
     } catch (IOException | RejectedRun | RuntimeException e) {
       channel.close();
       throw e;
@@ -128,8 +128,9 @@ final class TarArchive {
   }
 
   static Archive open(byte[] tar, Limits limits) throws IOException, RejectedRun {
-    return new Archive(
-        new TarArchive(RandomAccessBytes.of(tar), tar.length, limits, (_, _) -> {}).entries, null);
+    return Archive.of(
+        new TarArchive(RandomAccessBytes.of(tar), tar.length, limits, (_, _) -> {}).entries,
+        () -> {});
   }
 
   private boolean isCompressed() throws IOException {
@@ -174,11 +175,14 @@ final class TarArchive {
     skip(size);
     String path = normalise(header.getName());
     noteFolderLikeALog(header.isDirectory() ? path + "/" : path);
-    if (header.isDirectory() || !Archive.matters(path)) {
+    if (header.isDirectory() || size == 0 && !header.isLink() && !Archive.matters(path)) {
       return;
     }
     if (path.length() > MOST_PATH_CHARS) {
-      throw BadLogException.malformed("the path " + BadLogException.quote(path) + " is too long");
+      if (Archive.matters(path)) {
+        throw BadLogException.malformed("the path " + BadLogException.quote(path) + " is too long");
+      }
+      path = path.substring(path.length() - MOST_PATH_CHARS);
     }
     Entry entry = new Entry(path, 0, null);
     if (header.isLink()) {
@@ -186,7 +190,9 @@ final class TarArchive {
       entry = new Entry(path, target.size(), target.content());
     } else if (!header.isSparse() && "07\0".indexOf(type) >= 0) {
       entry = new Entry(path, size, () -> bytes().slice(start, size));
-      boundaries.addAll(List.of(start, start + size));
+      if (Archive.matters(path)) {
+        boundaries.addAll(List.of(start, start + size));
+      }
     }
     contentBytes += entry.size();
     if (Compression.of(entry.name()) instanceof Compression kind && kind != Compression.NONE) {

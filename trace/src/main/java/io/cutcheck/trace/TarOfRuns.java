@@ -62,11 +62,12 @@ public final class TarOfRuns implements Closeable {
     TarArchiveOutputStream tar = TarWriter.open(out);
     for (RunSource folder : folders) {
       try (Archive files = folder.open(Limits.DEFAULT)) {
-        if (files.entries().isEmpty()) {
+        List<Archive.Entry> packed = files.packed(folder.progressHook);
+        if (packed.isEmpty()) {
           tar.putArchiveEntry(new TarArchiveEntry(folder.name() + "/"));
           tar.closeArchiveEntry();
         }
-        TarWriter.add(folder.name() + "/", files.entries(), tar);
+        TarWriter.add(folder.name() + "/", packed, tar);
       }
     }
     tar.finish();
@@ -79,8 +80,7 @@ public final class TarOfRuns implements Closeable {
       return;
     }
     if (run.equals(path) && !header.isDirectory()) {
-      boolean meant = header.isSymbolicLink() || PackedFiles.isNamedLikeARun(path) || isTar(header);
-      if (!meant || path.startsWith(AppleDouble.PREFIX)) {
+      if (!mayBeRun(path, header)) {
         return;
       }
       noFolders.add(run);
@@ -92,12 +92,10 @@ public final class TarOfRuns implements Closeable {
     }
   }
 
-  private boolean isTar(TarArchiveEntry file) {
-    try (var content = RandomAccessBytes.of(channel).slice(file.getDataOffset(), file.getSize())) {
-      return PackedFiles.beginsLikeATar(content);
-    } catch (IOException _) {
-      return true;
-    }
+  private boolean mayBeRun(String name, TarArchiveEntry file) {
+    return file.isSymbolicLink()
+        || FolderOfRuns.mayBeRun(
+            name, () -> RandomAccessBytes.of(channel).slice(file.getDataOffset(), file.getSize()));
   }
 
   /** A name that is far too long is cut, and stays too long. */
@@ -127,7 +125,7 @@ public final class TarOfRuns implements Closeable {
 
   /** The run's tar has at least so many. */
   public long bytes(String run) {
-    return bytes(runs.get(run));
+    return bytes(Archive.of(runs.get(run), null).entries());
   }
 
   /** The same for a folder that is yet to be packed. */
@@ -143,7 +141,7 @@ public final class TarOfRuns implements Closeable {
 
   /** Leaves the stream open. */
   public void writeTar(String run, OutputStream out) throws IOException {
-    TarWriter.write(new Archive(runs.get(run), null), out);
+    TarWriter.write(Archive.of(runs.get(run), null), () -> {}, out);
   }
 
   @Override

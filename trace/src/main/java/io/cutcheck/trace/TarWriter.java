@@ -13,8 +13,8 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 final class TarWriter {
   private TarWriter() {}
 
-  static void write(Archive archive, OutputStream out) throws IOException {
-    List<Archive.Entry> entries = archive.entries();
+  static void write(Archive archive, Runnable progressHook, OutputStream out) throws IOException {
+    List<Archive.Entry> entries = archive.packed(progressHook);
     // A folder whose logs all lie one level down is malformed, and must stay so as a tar.
     boolean nested = entries.stream().anyMatch(entry -> !entry.folder().isEmpty());
     String top = nested && archive.tar() == null ? "run/" : "";

@@ -25,6 +25,7 @@ public final class Traces {
   public static Trace read(RunSource source, Limits limits, int threads)
       throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
+      files.examineOthers();
       return new RunReader(files, limits).read(threads);
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -51,6 +52,7 @@ public final class Traces {
   public static List<String> besideLogs(RunSource source, Limits limits)
       throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
+      files.examineOthers();
       var facts = new ArrayList<>(files.warnings());
       if (files.manifest() != null) {
         facts.add(Manifest.read(files.manifest(), limits).events().toString());
@@ -76,7 +78,7 @@ public final class Traces {
    */
   public static void writeTar(RunSource source, OutputStream out) throws RejectedRun, IOException {
     try (Archive archive = source.open(Limits.DEFAULT)) {
-      TarWriter.write(archive, out);
+      TarWriter.write(archive, source.progressHook, out);
     }
   }
 }

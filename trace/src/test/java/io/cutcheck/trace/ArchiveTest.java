@@ -283,7 +283,7 @@ class ArchiveTest {
   @Test
   void aFolderThatCouldNotBeReadEarnsAWarning() throws Exception {
     assertThat(Traces.read(tar("run/a.jsonl", "run/zone-b" + Archive.UNREADABLE)).warnings())
-        .contains("\"zone-b\" can't be read, and may be a folder with logs");
+        .contains("\"zone-b\" can't be read, and may hold logs");
   }
 
   @Test

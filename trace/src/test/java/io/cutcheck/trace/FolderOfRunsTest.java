@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarUtils;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,9 @@ class FolderOfRunsTest {
   @Test
   void soIsAHiddenFolderWithARunOrAnArchiveAtAnyDepth() throws Exception {
     run(Files.createDirectories(night.resolve(".failed/today")).resolve("run3"), "n1");
-    Files.writeString(Files.createDirectories(night.resolve(".old/a")).resolve("run4.zip"), "x");
+    tar(
+        run(scratch.resolve("run4"), "n1"),
+        Files.createDirectories(night.resolve(".old/a")).resolve("run4"));
     Files.writeString(Files.createDirectory(night.resolve(".git")).resolve("HEAD"), "x");
     Files.writeString(night.resolve(".run5.tgz"), "x");
 
@@ -69,28 +71,43 @@ class FolderOfRunsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"run-%d", "seed%d", "sim_%d", "r%05d", "%06d", "raft-seed=%d-5nodes"})
-  void namesMaySayThatTheyAreRuns(String pattern) throws Exception {
-    run(night.resolve(pattern.formatted(9)), "n1");
-    assertThat(runs()).hasSize(1);
-    tar(run(scratch.resolve("b"), "n2"), night.resolve(pattern.formatted(10) + ".tar"));
-    assertThatThrownBy(this::runs).hasMessageContaining("share no process");
-    run(night.resolve(pattern.formatted(11)), "n1");
-    assertThat(runs()).hasSize(3);
-    run(night.resolve("east"), "n1", "n2");
+  void namesAndNumbersNeverSayThatTheyAreRuns(String pattern) throws Exception {
+    for (int number = 1; number <= 20; number++) {
+      run(night.resolve(pattern.formatted(number)), "n1");
+    }
+
     assertThatThrownBy(this::runs)
         .isInstanceOf(AmbiguousRuns.class)
-        .hasMessageContaining("east is not named");
+        .hasMessageContaining(night + "/*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zstd", "bzip2", "xz", "lzma", "lz4-framed", "snappy-framed"})
+  void aCompressedTarIsListedWhateverItsNameButNoCompressedNote(String format) throws Exception {
+    twoRunsAndANote();
+    Path tar = tar(run(scratch.resolve("run3"), "n1"), scratch.resolve("plain.tar"));
+    compress(tar, format, night.resolve("run3." + format));
+    if (!format.equals("lzma")) {
+      compress(night.resolve("build.targets"), format, night.resolve("note." + format));
+    }
+
+    assertListed("run1", "run2", "run3." + format);
   }
 
   @Test
-  void aDeclaredSizeSaysSoUnlessItMayBeChance() throws Exception {
-    for (int number = 1; number < 20; number++) {
-      run(night.resolve("x" + number), "n1");
-    }
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(night, 19)).isInstanceOf(AmbiguousRuns.class);
-    run(night.resolve("x20"), "n1");
-    assertThat(FolderOfRuns.runsIn(night, 20)).hasSize(20);
-    assertThatThrownBy(() -> FolderOfRuns.runsIn(night, 21)).isInstanceOf(AmbiguousRuns.class);
+  void soIsOneThatIsCutOffAndATarWithoutMagic() throws Exception {
+    twoRunsAndANote();
+    Path tar = tar(run(scratch.resolve("run3"), "n1"), scratch.resolve("plain.tar"));
+    Path cut = night.resolve("run3");
+    compress(tar, "gz", cut);
+    Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), 16));
+    byte[] v7 = Files.readAllBytes(tar);
+    Arrays.fill(v7, 257, 512, (byte) 0);
+    Arrays.fill(v7, 148, 156, (byte) ' ');
+    TarUtils.formatCheckSumOctalBytes(TarUtils.computeCheckSum(Arrays.copyOf(v7, 512)), v7, 148, 8);
+    Files.write(night.resolve("run4"), v7);
+
+    assertListed("run1", "run2", "run3", "run4");
   }
 
   @Test
@@ -155,56 +172,6 @@ class FolderOfRunsTest {
     assertThatThrownBy(this::runs).isInstanceOf(AmbiguousRuns.class);
   }
 
-  @Test
-  void aTarThatWasUnpackedInPlaceDoesNotHideTheOthers() throws Exception {
-    Path first = run(scratch.resolve("a"), "n1");
-    tar(first, night.resolve("seed-1.tar"));
-    Files.copy(first.resolve("n1.jsonl"), night.resolve("n1.jsonl"));
-    assertThat(ArchivedLogs.ignoredIn(night, true)).isEmpty();
-
-    tar(run(scratch.resolve("b"), "n1", "n2"), night.resolve("seed-2.tar"));
-    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(night, true))
-        .hasMessageContaining("seed-2.tar");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"gz", "zstd", "bzip2"})
-  void norDoesOneThatIsCompressed(String format) throws Exception {
-    Path first = run(scratch.resolve("a"), "n1");
-    compress(first, format, night.resolve("a.tar." + format));
-    Files.copy(first.resolve("n1.jsonl"), night.resolve("n1.jsonl"));
-    assertThat(ArchivedLogs.ignoredIn(night, true)).isEmpty();
-    Files.writeString(first.resolve("n1.jsonl"), "{}\n{\"end\":1}\n");
-    compress(first, format, night.resolve("b.tar." + format));
-    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(night, true))
-        .hasMessageContaining("b.tar." + format + " has other logs");
-  }
-
-  @Test
-  void aZipOfOtherLogsIsNotIgnored() throws Exception {
-    Path run = run(night.resolve("a"), "n1");
-    try (var zip = new ZipOutputStream(Files.newOutputStream(run.resolve("b.zip")))) {
-      zip.putNextEntry(new ZipEntry("b/n1.jsonl"));
-    }
-    assertThat(ArchivedLogs.ignoredIn(run, true)).containsExactly(run.resolve("b.zip"));
-    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(run, false))
-        .hasMessageContaining("b.zip has other");
-  }
-
-  @Test
-  void aRunMayKeepItsHostsArchivesAndUnreadableOnesThatAreNotNamedAsRuns() throws Exception {
-    Path run = run(night.resolve("a"), "n1", "n2");
-    tar(run(scratch.resolve("east"), "n1"), run.resolve("east.tar"));
-    compress(run(scratch.resolve("west"), "n2"), "gz", run.resolve("west.tgz"));
-    Files.writeString(run.resolve("cores.tar.xz"), "packed somehow");
-    Files.writeString(run.resolve("seed-1.tar.xz"), "packed somehow");
-    assertThat(ArchivedLogs.ignoredIn(run, true))
-        .containsExactly(run.resolve("cores.tar.xz"), run.resolve("seed-1.tar.xz"));
-    Files.writeString(run.resolve("seed-2.tar.xz"), "packed somehow");
-    assertThatThrownBy(() -> ArchivedLogs.ignoredIn(run, true))
-        .hasMessageContaining("may have other logs");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"run1.tar", "run1.TAR", "run1.tar.zst", "run1.tar.1", "run1-copy.tar"})
   void aRunsTarIsACopy(String name) throws Exception {
@@ -212,7 +179,7 @@ class FolderOfRunsTest {
     run(night.resolve("run2"), "n1");
     Path copy = tar(original, night.resolve(name));
 
-    assertThat(RunCopies.among(runs())).isEqualTo(Map.of(copy, original));
+    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night))).isEqualTo(Map.of(copy, original));
   }
 
   @Test
@@ -229,15 +196,15 @@ class FolderOfRunsTest {
   void whatDiffersOrCanNotBeReadIsNeverLeftOut() throws Exception {
     twoRunsAndANote();
     Files.writeString(night.resolve("run1.tar.gz"), "packed somehow");
-    assertThat(RunCopies.among(runs())).isEmpty();
+    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night))).isEmpty();
 
     tar(night.resolve("run2"), night.resolve("run1.tar"));
-    assertThatThrownBy(() -> RunCopies.among(runs()))
+    assertThatThrownBy(() -> RunCopies.among(FolderOfRuns.everyRunIn(night)))
         .hasMessageContaining("run1.tar are named like one run, but their files differ");
   }
 
   private List<Path> runs() throws Exception {
-    return FolderOfRuns.runsIn(night, 0);
+    return FolderOfRuns.runsIn(night);
   }
 
   private void assertListed(String... names) throws Exception {
@@ -263,11 +230,11 @@ class FolderOfRunsTest {
     return folder;
   }
 
-  private void compress(Path folder, String format, Path file) throws IOException {
+  private static void compress(Path plain, String format, Path file) throws IOException {
     try (var out =
         new CompressorStreamFactory()
             .createCompressorOutputStream(format, Files.newOutputStream(file))) {
-      Files.copy(tar(folder, scratch.resolve("plain.tar")), out);
+      Files.copy(plain, out);
     }
   }
 

@@ -107,7 +107,7 @@ public final class TraceLoader {
         storedLogs(run),
         file -> {
           try {
-            return reader.read(logs(run.name(), file));
+            return reader.read(logs(run.name(), file).asAccepted());
           } catch (RejectedRun e) {
             throw new IOException("the stored run " + run.name() + " can't be read", e);
           }

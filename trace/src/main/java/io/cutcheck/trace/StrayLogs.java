@@ -1,0 +1,178 @@
+package io.cutcheck.trace;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.compress.archivers.ArchiveEntry;
+import org.apache.commons.compress.archivers.ArchiveInputStream;
+import org.apache.commons.compress.archivers.ArchiveStreamFactory;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
+
+/**
+ * Finds the files of a run that are not named as logs, but are logs or hold some. A verdict without
+ * them would be about a part of the run. A copy of a log that the run has is no such file.
+ */
+final class StrayLogs {
+  private static final int MOST_NESTED_ARCHIVES = 4;
+  private static final long FREE_BYTES = 1 << 30;
+  private static final int MOST_EXPANSION = 100;
+
+  /** The library keeps an entry's headers in memory. A zip's directory counts as headers too. */
+  private static final int MOST_HEADER_BYTES = 16 << 20;
+
+  private final Map<String, Archive.Entry> logsByProcess = new HashMap<>();
+  private final Runnable progressHook;
+  private long bytesLeft = FREE_BYTES;
+
+  private StrayLogs(Archive run, Runnable progressHook) {
+    this.progressHook = progressHook;
+    for (Archive.Entry entry : run.entries()) {
+      if (Compression.of(entry.name()) instanceof Compression kind && entry.content() != null) {
+        logsByProcess.put(kind.processOf(entry.name()), entry);
+      }
+    }
+  }
+
+  /** The paths of those that hold other logs than the run's, or can't be shown not to. */
+  static List<String> among(List<Archive.Entry> files, Archive run, Runnable progressHook)
+      throws IOException {
+    var search = new StrayLogs(run, progressHook);
+    var paths = new ArrayList<String>();
+    try {
+      for (Archive.Entry file : files) {
+        if (paths.size() < Problem.MOST && search.isStray(file)) {
+          paths.add(file.path());
+        }
+      }
+    } catch (UncheckedIOException diskFailure) {
+      throw diskFailure.getCause();
+    }
+    return paths;
+  }
+
+  private boolean isStray(Archive.Entry file) {
+    if (file.content() == null || isBackup(file)) {
+      return false;
+    }
+    bytesLeft += MOST_EXPANSION * file.size();
+    try {
+      return holdsOtherLogs(file.name(), open(file), 0);
+    } catch (IOException
+        | BadLogException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | ArithmeticException _) {
+      return true;
+    }
+  }
+
+  /** As {@code n1.jsonl.bak} beside {@code n1.jsonl}, which earns a warning. */
+  private boolean isBackup(Archive.Entry file) {
+    return namesakeOf(file.name()) instanceof Archive.Entry log
+        && file.path().startsWith(Compression.of(log.name()).processOf(log.path()) + ".jsonl");
+  }
+
+  /** The log of the process whose name is the file's, but for suffixes. Null if there is none. */
+  private Archive.Entry namesakeOf(String name) {
+    for (int dot = name.length(); dot > 0; dot = name.lastIndexOf('.', dot - 1)) {
+      if (logsByProcess.get(name.substring(0, dot)) instanceof Archive.Entry log) {
+        return log;
+      }
+    }
+    return null;
+  }
+
+  private boolean holdsOtherLogs(String name, InputStream file, int depth) throws IOException {
+    try (FileContent content = FileContent.of(file)) {
+      var plain = new Metered(content.plain());
+      return switch (content.kind()) {
+        case LOG -> !isCopy(namesakeOf(name), plain);
+        case ARCHIVE -> depth == MOST_NESTED_ARCHIVES || hasOtherLogs(plain, depth + 1);
+        case FOREIGN -> true;
+        case DAMAGED, NO_LOG -> false;
+      };
+    }
+  }
+
+  private boolean hasOtherLogs(Metered archive, int depth) throws IOException {
+    try (ArchiveInputStream<?> entries =
+        ArchiveStreamFactory.DEFAULT.createArchiveInputStream(new BufferedInputStream(archive))) {
+      while (archive.nextOf(entries) instanceof ArchiveEntry entry) {
+        String name = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
+        var content = new Metered(entries);
+        if (isOtherLog(name, CloseShieldInputStream.wrap(content), depth)) {
+          return true;
+        }
+        IOUtils.consume(content);
+      }
+      return false;
+    }
+  }
+
+  private boolean isOtherLog(String name, InputStream entry, int depth) throws IOException {
+    Compression kind = Compression.of(name);
+    if (kind == null || name.startsWith(AppleDouble.PREFIX)) {
+      return holdsOtherLogs(name, entry, depth);
+    }
+    try (FileContent log = FileContent.of(entry)) {
+      return !isCopy(logsByProcess.get(kind.processOf(name)), new Metered(log.plain()));
+    }
+  }
+
+  private static boolean isCopy(Archive.Entry log, InputStream plain) throws IOException {
+    if (log == null) {
+      return false;
+    }
+    try (FileContent own = FileContent.of(open(log))) {
+      return IOUtils.contentEquals(own.plain(), plain);
+    }
+  }
+
+  /** Its failures are unchecked, so that this machine's are not taken for damage in the file. */
+  private static InputStream open(Archive.Entry file) {
+    try {
+      return new ProxyInputStream(file.content().open()) {
+        @Override
+        protected void handleIOException(IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Bounds the work that a small file can cause. */
+  private final class Metered extends ProxyInputStream {
+    private long headerBytesLeft = Long.MAX_VALUE;
+
+    Metered(InputStream plain) {
+      super(plain);
+    }
+
+    ArchiveEntry nextOf(ArchiveInputStream<?> entries) throws IOException {
+      bytesLeft -= IOUtils.DEFAULT_BUFFER_SIZE;
+      headerBytesLeft = MOST_HEADER_BYTES;
+      ArchiveEntry next = entries.getNextEntry();
+      headerBytesLeft = Long.MAX_VALUE;
+      return next;
+    }
+
+    @Override
+    protected void afterRead(int bytes) throws IOException {
+      progressHook.run();
+      bytesLeft -= bytes;
+      headerBytesLeft -= Math.max(0, bytes);
+      if (bytesLeft < 0 || headerBytesLeft < 0) {
+        throw new IOException("it unpacks to too much");
+      }
+    }
+  }
+}

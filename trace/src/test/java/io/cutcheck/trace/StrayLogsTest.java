@@ -1,0 +1,167 @@
+package io.cutcheck.trace;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each file of a run is read, rejected, or known by its content to hold no other log. */
+class StrayLogsTest {
+  private static final String TEXT = "{\"init\":{\"x\":0}}\n{\"set\":{\"x\":1}}\n{\"end\":1}\n";
+  private static final byte[] LOG = bytes(TEXT);
+
+  @TempDir private Path scratch;
+
+  static Stream<Arguments> strays() throws IOException {
+    byte[] host = tar(Map.of("b.jsonl", LOG, "core", new byte[1 << 20]));
+    return Stream.of(
+        arguments("b.json", LOG),
+        arguments("b", LOG),
+        arguments("b.ndjson", LOG),
+        arguments("host/a.log", bytes("{\"set\":{\"x\":2}}")),
+        arguments("b.log", bytes("\r\n{}\r\n{\"ts\":1}\r\n{ \"seq\": 3, \"recv\": [] }")),
+        arguments("b.out", bytes("{\"label\":\"tick\"}\n".repeat(9000) + TEXT)),
+        arguments("b.txt", TEXT.getBytes(UTF_16)),
+        arguments("b.json", bytes("[\n {\n  \"set\": {\"x\": 1}\n }\n]")),
+        arguments("b.gz", compressed("gz", LOG)),
+        arguments("b.jsonl.xz", compressed("xz", LOG)),
+        arguments("b.tar", host),
+        arguments("b.bin", compressed("zstd", host)),
+        arguments("b.tbz", compressed("bzip2", tar(Map.of("inner", host)))),
+        arguments("b.zip", zip("logs/b.log", LOG)),
+        arguments("seed-2.tar", tar(Map.of("a.jsonl", bytes("{}")))),
+        arguments("cut.tar", Arrays.copyOf(tar(Map.of("core", new byte[9000])), 2000)),
+        arguments("b.7z", "7z\u00bc\u00af\u0027\u001c".getBytes(ISO_8859_1)));
+  }
+
+  static Stream<Arguments> bystanders() throws IOException {
+    return Stream.of(
+        arguments("a.log", bytes("12:00 started\n")),
+        arguments("b.log", bytes("{\"ts\":1,\"level\":\"info\",\"set\":{}}\n")),
+        arguments("config.json", bytes("{}")),
+        arguments("times.json", bytes("{\"end\":1799020800,\"label\":\"nightly\"}")),
+        arguments("options.json", bytes("{\"init\":true}")),
+        arguments("core", new byte[100_000]),
+        arguments("out.gz", compressed("gz", bytes("started\n"))),
+        arguments("killed.gz", Arrays.copyOf(compressed("gz", bytes("started\n")), 10)),
+        arguments("cores.tar.xz", compressed("xz", tar(Map.of("core", new byte[1 << 20])))),
+        arguments("app.jar", zip("Main.class", new byte[99])),
+        arguments("a.json", LOG),
+        arguments("self.tgz", compressed("gz", tar(Map.of("run/a.jsonl", LOG)))));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("strays")
+  void aLogUnderAnotherNameRejectsTheRun(String name, byte[] content) throws Exception {
+    for (RunSource run : everyFormOfARunWith(name, content)) {
+      assertThatThrownBy(() -> Traces.read(run))
+          .isInstanceOfSatisfying(
+              RejectedRun.class,
+              e -> assertThat(e.problems()).map(Problem::file).containsExactly(name))
+          .hasMessageContaining("would be left out");
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("bystanders")
+  void otherFilesAndCopiesAreIgnored(String name, byte[] content) throws Exception {
+    for (RunSource run : everyFormOfARunWith(name, content)) {
+      assertThat(Traces.read(run).warnings()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRunThatWasStoredWithOneStaysReadableAndWarns() throws Exception {
+    RunSource stored = RunSource.ofTar("r", tar(Map.of("a.jsonl", LOG, "b.json", LOG)));
+
+    assertThat(Traces.read(stored.asAccepted()).warnings())
+        .singleElement()
+        .asString()
+        .contains("b.json");
+  }
+
+  @Test
+  void aRunThatIsKnownToLackAnEventIsRejected() throws Exception {
+    for (RunSource run : everyFormOfARunWith("a.jsonl.lacks-an-event", new byte[0])) {
+      assertThatThrownBy(() -> Traces.read(run)).hasMessageContaining("lacks an event");
+    }
+  }
+
+  private List<RunSource> everyFormOfARunWith(String name, byte[] content) throws Exception {
+    Map<String, byte[]> files = Map.of("r/a.jsonl", LOG, "r/" + name, content);
+    for (var file : files.entrySet()) {
+      Path place = scratch.resolve(file.getKey());
+      Files.createDirectories(place.getParent());
+      Files.write(place, file.getValue());
+    }
+    RunSource folder = RunSource.of(scratch.resolve("r"));
+    var packed = new ByteArrayOutputStream();
+    Traces.writeTar(folder, packed);
+    var oneOfMany = new ByteArrayOutputStream();
+    try (var many =
+        TarOfRuns.open(Files.write(scratch.resolve("many"), tar(files)), Limits.DEFAULT)) {
+      many.writeTar("r", oneOfMany);
+    }
+    return List.of(
+        folder,
+        RunSource.ofTar("r", tar(files)),
+        RunSource.ofTar("r", packed.toByteArray()),
+        RunSource.ofTar("r", oneOfMany.toByteArray()));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  private static byte[] compressed(String format, byte[] plain) throws IOException {
+    var file = new ByteArrayOutputStream();
+    try (var out = new CompressorStreamFactory().createCompressorOutputStream(format, file)) {
+      out.write(plain);
+    }
+    return file.toByteArray();
+  }
+
+  private static byte[] tar(Map<String, byte[]> files) throws IOException {
+    var tar = new ByteArrayOutputStream();
+    try (var out = new TarArchiveOutputStream(tar)) {
+      for (var file : files.entrySet()) {
+        var header = new TarArchiveEntry(file.getKey());
+        header.setSize(file.getValue().length);
+        out.putArchiveEntry(header);
+        out.write(file.getValue());
+        out.closeArchiveEntry();
+      }
+    }
+    return tar.toByteArray();
+  }
+
+  private static byte[] zip(String name, byte[] content) throws IOException {
+    var zip = new ByteArrayOutputStream();
+    try (var out = new ZipOutputStream(zip)) {
+      out.putNextEntry(new ZipEntry(name));
+      out.write(content);
+    }
+    return zip.toByteArray();
+  }
+}
