@@ -48,7 +48,7 @@ def _restored(bench: Bench, from_backup: bool) -> Cases:
         yield exits("going on without lost calls", 0, ci.call("cluster", "rebuild", *(["--backup", backup] if from_backup else ["--force"])).returncode)
         yield "every run of the copy is back", cluster.is_ready() and {status for status, _ in logs} == {200} and _logs(cluster, runs) == logs, runs
         yield exits("a batch from before is in doubt", 3, ci.gate("tonight", PASSING))
-        yield exits("a later batch is not", 0, ci.gate("tomorrow", PASSING))
+        yield exits("so is a later one, which may be the rest of a lost one", 3, ci.gate("tomorrow", PASSING))
         ci.call("cluster", "rebuild", "--accept", "fail")
         ci.kill_all()
         ci.start_all()
@@ -56,6 +56,8 @@ def _restored(bench: Bench, from_backup: bool) -> Cases:
         yield exits("one that was not named is still in doubt", 3, ci.gate_again("tonight"))
         ci.call("cluster", "rebuild", "--accept", "tonight")
         yield exits("until it is named", 0, ci.gate_again("tonight"))
+        ci.call("cluster", "rebuild", "--accept", "")
+        yield exits("once all are accepted, a later batch passes", 0, ci.gate("next-week", PASSING))
 
 
 @tries(106, 108, 121)
@@ -92,7 +94,7 @@ def forcing_a_rebuild(bench: Bench) -> Cases:
             cluster.start(node, bench.path())
         yield "nodes that return stop nothing", cluster.is_ready(), ""
         yield exits("a batch from before is in doubt", 3, ci.gate_again("tonight"))
-        yield exits("a later batch is not", 0, ci.gate("tomorrow", PASSING))
+        yield exits("so is a later one, which may be the rest of a lost one", 3, ci.gate("tomorrow", PASSING))
         yield "the files of lost runs are set aside", soon(lambda: any(any(data.glob("store/set-aside/late-*/*")) for data in _folders(cluster)), 120), ""
 
 

@@ -1,14 +1,14 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.keeper.BackupFile;
-import java.io.BufferedInputStream;
+import io.cutcheck.cluster.keeper.BackupSummary;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -30,7 +30,8 @@ final class BackupCommand implements Callable<Integer> {
       names = "--out",
       required = true,
       paramLabel = "FILE",
-      description = "Replaced only by a whole backup.")
+      description =
+          "Replaced only by a whole backup, and a backup only by a later one of its catalog.")
   private Path file;
 
   @Override
@@ -38,20 +39,37 @@ final class BackupCommand implements Callable<Integer> {
     Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".cutcheck-backup", null);
     try (ClusterClient cluster = servers.connect(servers.urls(), Duration.ofMinutes(1))) {
       cluster.backUp(draft);
-      long runs = runsIn(draft);
-      try (var channel = FileChannel.open(draft)) {
-        channel.force(true);
-      }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      spec.commandLine().getOut().println(file + ": the records of " + runs + " runs");
+      BackupSummary made = verify(draft);
+      requireNothingLostBy(made);
+
+      DurableFiles.publish(draft, file);
+      spec.commandLine().getOut().println(file + ": the records of " + made.runs() + " runs");
       return ExitCode.OK.number();
+    } catch (ClusterException e) {
+      if (e.status() == 409) {
+        throw new UsageError("cutcheck: " + e.getMessage());
+      }
+      throw e;
     } finally {
       Files.deleteIfExists(draft);
     }
   }
 
+  /** A scheduled backup may meet the cluster that blank disks have founded after a loss. */
+  private void requireNothingLostBy(BackupSummary made) throws IOException, InterruptedException {
+    try {
+      if (Files.isRegularFile(file) && !made.succeeds(BackupFile.verify(file))) {
+        throw new UsageError(
+            "cutcheck: %s was left as it is, because it has calls that this cluster's catalog lacks. If the cluster has lost its disks, restore it from that file. Otherwise move the file away, or give another --out"
+                .formatted(file));
+      }
+    } catch (DamagedData noBackup) {
+      // Nothing could be restored from it.
+    }
+  }
+
   /** Reads a backup through, and fails unless it is whole. */
-  static long runsIn(Path backup) throws IOException, InterruptedException {
+  static BackupSummary verify(Path backup) throws IOException, InterruptedException {
     if (BackupFile.isOfOlderVersion(backup)) {
       throw new UsageError(
           "cutcheck: "
@@ -59,8 +77,6 @@ final class BackupCommand implements Callable<Integer> {
               + " is a backup of a version before 3.0; restore it with that version, and then"
               + " upgrade");
     }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
-      return BackupFile.verify(in);
-    }
+    return BackupFile.verify(backup);
   }
 }

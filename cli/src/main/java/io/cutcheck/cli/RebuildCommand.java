@@ -38,7 +38,7 @@ final class RebuildCommand implements Callable<Integer> {
       names = "--force",
       description =
           "Go on from the longest history that is left, though it may lack acknowledged calls. No"
-              + " batch from before passes until it is accepted.")
+              + " batch passes until it is accepted, and named tokens and hooks are removed.")
   private boolean force;
 
   @Option(
@@ -46,7 +46,7 @@ final class RebuildCommand implements Callable<Integer> {
       paramLabel = "PREFIX",
       description =
           "After --force or --backup: take the batches whose names begin so to be whole, and let"
-              + " them pass again. '' means all.")
+              + " them pass again. '' means all, and lets runs expire again.")
   private Optional<String> accepted = Optional.empty();
 
   @Override
@@ -56,7 +56,7 @@ final class RebuildCommand implements Callable<Integer> {
     }
     try (ClusterClient cluster = servers.connect(servers.urls(), Duration.ofMinutes(1))) {
       if (backup.isPresent()) {
-        BackupCommand.runsIn(backup.get());
+        BackupCommand.verify(backup.get());
       }
       JsonNode report =
           accepted.isPresent()

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,6 +253,42 @@ class RebuildCommandTest {
       assertThat(forced.out()).contains("the archive up to", "Every batch is in doubt");
       cluster.awaitReady(0);
       run.assertIntact(api);
+    }
+  }
+
+  @Test
+  void aScheduledBackupDoesNotReplaceTheGoodOneAfterAllDisksAreLost() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Path backup = folder.resolve("backup");
+      Callable<Ran> job =
+          () -> cutcheck("cluster", "backup", "--server", cluster.servers(), "--out", backup);
+      api.put("/v1/suites/s", SUITE).is(201);
+      assertThat(job.call().exit()).isZero();
+      api.put("/v1/runs/kept", tar(true)).is(201);
+      assertThat(job.call().out()).contains("1 runs");
+      byte[] good = Files.readAllBytes(backup);
+      node.kill();
+      Path saved = node.copyDisk();
+      node.wipeDisk();
+      node.start();
+      cluster.awaitReady(0);
+
+      assertThat(job.call().exit()).as("of blank nodes").isEqualTo(2);
+      api.put("/v1/suites/s", SUITE).is(201);
+      assertThat(job.call().exit()).as("of the cluster that a client has founded").isEqualTo(2);
+      assertThat(backup).hasBinaryContent(good);
+
+      node.kill();
+      Files.move(node.data().resolve("store"), folder.resolve("second-store"));
+      Files.move(saved.resolve("store"), node.data().resolve("store"));
+      node.start();
+      awaitAdvice(api);
+      rebuild(cluster, "--backup", backup, "--force");
+      cluster.awaitReady(0);
+      assertThat(api.get("/v1/runs/kept/logs").is(200).bytes()).isEqualTo(tar(true));
+      assertThat(job.call().exit()).isZero();
     }
   }
 

@@ -39,6 +39,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -107,7 +108,8 @@ public final class Node implements AutoCloseable {
                   tasks,
                   bucket,
                   settings.store().copies(),
-                  migration));
+                  migration,
+                  this::ownersOfRuns));
       catalog = log.catalog();
       store = RunStore.open(settings.data(), settings.store(), bucket, catalog, peers, tasks);
       disk = new DiskWatchdog(settings.data().resolve("probe"), store, coordination::setMember);
@@ -138,6 +140,10 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private List<String> ownersOfRuns() throws IOException {
+    return store.ownersOfRuns();
+  }
+
   private void addRoutes(SourceBuckets sources) {
     routes.guardPeers(new PeerGuard(peers));
     new WorkRoutes(catalog, store, sources, services, settings.jobs(), settings.place().url())
@@ -148,7 +154,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, services.endpoints());
     TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
     new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
-    new RecoveryRoutes(log, store.scratch(), this::obstacle).addTo(routes);
+    new RecoveryRoutes(log, store.scratch()).addTo(routes);
     new ClusterRoutes(
             catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);

@@ -37,6 +37,10 @@ public final class BucketArchive implements LogArchive {
     snapshots.clearScratch();
   }
 
+  public String location() {
+    return bucket.location();
+  }
+
   /** Whether this very block is in the bucket, which shows that the bucket is the cluster's. */
   public boolean has(BlockHome home, BlockId id) throws IOException {
     return home instanceof Generation generation

@@ -7,10 +7,13 @@ import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.archive.SnapshotFile;
 import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +21,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -28,27 +30,44 @@ public final class BackupFile {
   private static final List<String> SECRET_TABLES =
       List.of("token", "token-set", "hook", "hook-set", "outbox", "outbox-state");
 
-  /** That of a blank cluster's backup. Zero would mean none. */
-  private static final long NO_CLUSTER = 1;
+  public static final String NOTHING_TO_BACK_UP =
+      "this cluster has no catalog yet, so there is nothing to back up. If it has lost its disks,"
+          + " restore it first";
 
   private BackupFile() {}
 
   /**
-   * Reads the file through, and returns how many runs it has.
+   * Reads the file through.
    *
-   * @throws IOException if it is no backup, or is damaged or cut short
+   * @throws DamagedData if it is no backup, is damaged or cut short, or is of blank nodes
    */
-  public static long verify(InputStream file) throws IOException, InterruptedException {
+  public static BackupSummary verify(InputStream file) throws IOException, InterruptedException {
     Key table = RunTable.RUNS.key();
+    List<Key> kept = List.of(HistoryTable.opensKey(), Terms.key());
     var runs = new AtomicLong();
-    RowCodec.PageReader counter =
-        page -> runs.addAndGet(page.stream().filter(row -> row.key().startsWith(table)).count());
+    var outline = new MemoryRows();
+    RowCodec.PageReader reader =
+        page -> {
+          runs.addAndGet(page.stream().filter(row -> row.key().startsWith(table)).count());
+          outline.apply(
+              page.stream().filter(row -> kept.stream().anyMatch(row.key()::startsWith)).toList());
+        };
+    BlockId at;
     try {
-      SnapshotFile.read(file, (_, in) -> RowCodec.readAll(in, counter));
+      at = SnapshotFile.read(file, (_, in) -> RowCodec.readAll(in, reader)).at();
     } catch (DamagedData | EOFException e) {
       throw new DamagedData("this is not a whole backup of a catalog: " + e.getMessage());
     }
-    return runs.get();
+    if (at.position() == 0) {
+      throw new DamagedData("this backup was made of blank nodes, and has no catalog");
+    }
+    return new BackupSummary(runs.get(), new CatalogView(outline, at));
+  }
+
+  public static BackupSummary verify(Path file) throws IOException, InterruptedException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      return verify(in);
+    }
   }
 
   /** Whether a version before 3.0 has written it. Only that version can restore it. */
@@ -62,7 +81,7 @@ public final class BackupFile {
       throws IOException, InterruptedException {
     return SnapshotFile.write(
         file,
-        Objects.requireNonNullElse(view.at(), BlockId.origin(NO_CLUSTER)),
+        view.at(),
         HistoryTable.level(view.rows()),
         out -> RowCodec.writeAll(view.rows(), BackupFile::belongs, out));
   }

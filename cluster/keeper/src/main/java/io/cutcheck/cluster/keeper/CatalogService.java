@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.DiskArchive;
 import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.archive.Sighting;
@@ -39,13 +40,21 @@ public final class CatalogService implements AutoCloseable {
    *
    * @param bySeats whether ZooKeeper is the operator's own, so that keepers are chosen by seats
    * @param sessionTimeout that of members
+   * @param ensemble ZooKeeper's connect string
    */
   record Surroundings(
       Arbiter arbiter,
       RowStore rows,
       LogArchive archive,
       boolean bySeats,
-      Duration sessionTimeout) {}
+      Duration sessionTimeout,
+      String ensemble,
+      StoreMarks marks) {}
+
+  /** Tells the ids of the catalogs whose runs lie on this node's disk. */
+  public interface StoreMarks {
+    List<String> storeIds() throws IOException;
+  }
 
   private final LogContext context;
   private final Continuity continuity;
@@ -79,8 +88,9 @@ public final class CatalogService implements AutoCloseable {
     new LeaderEndpoints(context, election).addTo(calls);
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
-    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
-    calls.serve(LogCall.SIGHTINGS, _ -> sightings());
+    var affiliation = new Affiliation(data.resolve("store"), around.ensemble());
+    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), affiliation, level);
+    calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
     var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
     archiveCheck = new ArchiveCheck(around.archive(), keepers, heard);
@@ -93,6 +103,7 @@ public final class CatalogService implements AutoCloseable {
     election.start();
     continuity.start(keeper::barrier);
     poller.start();
+    affiliation.start(tasks, poller, heard);
     context.reminders().start(context.keepers(), poller, heard);
     tasks.repeat("greeting a second keeper", GREET_SECOND_KEEPER_EVERY, keepers::greetSecond);
     tasks.repeat(
@@ -107,8 +118,8 @@ public final class CatalogService implements AutoCloseable {
   /**
    * Returns at once. The node must become a member without waiting for it to be ready.
    *
-   * @param data the node's folder, of which it uses {@code rows}, {@code archive} and {@code
-   *     heard*}
+   * @param data the node's folder, of which it uses {@code rows}, {@code archive}, {@code heard*}
+   *     and one file in {@code store}
    * @param copies of each run, on disks
    */
   public static CatalogService start(
@@ -118,7 +129,8 @@ public final class CatalogService implements AutoCloseable {
       BackgroundTasks tasks,
       Optional<Bucket> bucket,
       int copies,
-      Origin origin)
+      Origin origin,
+      StoreMarks marks)
       throws IOException {
     Path folder = data.resolve("archive");
     LogArchive archive =
@@ -131,7 +143,9 @@ public final class CatalogService implements AutoCloseable {
             new RocksStore(data.resolve("rows"), tasks.nativeThreads()),
             archive,
             coordination.options().externalEnsemble(),
-            coordination.options().sessionTimeout());
+            coordination.options().sessionTimeout(),
+            coordination.options().ensemble(),
+            marks);
     return new CatalogService(data, peers, tasks, origin, around);
   }
 
@@ -184,16 +198,26 @@ public final class CatalogService implements AutoCloseable {
   public RebuildResult rebuild(RebuildOptions options) throws IOException {
     LogCall.Offer backup = options.backup().map(context.offers()::lend).orElse(null);
     try {
-      LogCall.Repaired done =
-          client.call(
-              LogCall.ASK_REBUILD,
-              new LogCall.Repair(context.tasks().random().nextLong(), options.force(), backup));
-      poller.refresh();
-      if (done.refusal() != null) {
-        throw new RebuildRefused(done.refusal());
+      Optional<BackupSummary> summary = summarize(options.backup());
+      var repair =
+          new LogCall.Repair(
+              context.tasks().random().nextLong(),
+              options.force(),
+              backup,
+              summary.map(BackupSummary::owner).orElse(null));
+      RebuildResult result = ask(repair);
+      if (result.changed()) {
+        return result;
       }
-      awaitReady();
-      return done.result();
+      var serving = new ServingCheck(context, client, heard, summary);
+      if (options.force() && serving.givesWayToBackup()) {
+        stopFor(repair.backupOf().cluster());
+        result = ask(repair);
+      }
+      if (!result.changed()) {
+        serving.requireNothingLacking();
+      }
+      return result;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("the node is stopping", e);
@@ -201,6 +225,35 @@ public final class CatalogService implements AutoCloseable {
       if (backup != null) {
         context.offers().withdraw(backup.number());
       }
+    }
+  }
+
+  private static Optional<BackupSummary> summarize(Optional<Path> backup)
+      throws IOException, InterruptedException {
+    try {
+      return backup.isEmpty() ? Optional.empty() : Optional.of(BackupFile.verify(backup.get()));
+    } catch (DamagedData e) {
+      throw Rebuild.unreadableBackup(e);
+    }
+  }
+
+  private RebuildResult ask(LogCall.Repair repair) throws IOException, InterruptedException {
+    LogCall.Repaired done = client.call(LogCall.ASK_REBUILD, repair);
+    poller.refresh();
+    if (done.refusal() != null) {
+      throw new RebuildRefused(done.refusal());
+    }
+    awaitReady();
+    return done.result();
+  }
+
+  /** On the operator's word, shows the keepers what a node of that cluster would. */
+  private void stopFor(long cluster) {
+    var witness = new LogCall.Caller(null, context.level(), cluster);
+    try {
+      client.call(LogCall.READ, new LogCall.Read(witness, null, true));
+    } catch (Unavailable stopped) {
+      // The rebuild that follows finds out whether it has.
     }
   }
 
@@ -219,11 +272,13 @@ public final class CatalogService implements AutoCloseable {
     context.offers().fetch(client.call(LogCall.BACKUP, heard.caller()), in -> in.transferTo(out));
   }
 
-  private LogCall.Sightings sightings() {
+  private LogCall.Sightings sightings(StoreMarks marks) throws IOException {
     Stream<Sighting> own = Stream.of(heard.caller().heard(), context.keeper().heard());
     return new LogCall.Sightings(
         Stream.concat(own.filter(Objects::nonNull), context.reminders().received().stream())
-            .toList());
+            .toList(),
+        heard.caller().clusterHere(),
+        marks.storeIds());
   }
 
   /** The caller closes the tasks. */

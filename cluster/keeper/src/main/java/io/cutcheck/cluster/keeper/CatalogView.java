@@ -4,6 +4,7 @@ import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 
 /**
@@ -31,6 +32,21 @@ record CatalogView(Rows rows, BlockId at) {
     return same ? seen : sighting();
   }
 
+  /** Whether that block is one of this history's. */
+  boolean includes(Sighting block) {
+    return at != null
+        && block.cluster() == at.cluster()
+        && block.position() <= at.position()
+        && HistoryTable.openAt(rows, block.position()) == block.open();
+  }
+
+  /** Whether a cluster that was at these ZooKeeper servers is this one, or was given up for it. */
+  boolean accountsForCluster(long id) {
+    return id == 0
+        || at != null && id == at.cluster()
+        || FormerClusters.read(rows).ids().contains(id);
+  }
+
   /**
    * Whether nothing that the node has heard of is missing here, but for what belongs to another
    * cluster or was dropped by force.
@@ -40,8 +56,7 @@ record CatalogView(Rows rows, BlockId at) {
       return heard == null;
     }
     return heard.cluster() != at.cluster()
-        || heard.position() <= at.position()
-            && (HistoryTable.openAt(rows, heard.position()) == heard.open()
-                || heard.position() < HistoryTable.forcedAt(rows));
+        || includes(heard)
+        || heard.position() < HistoryTable.forcedAt(rows);
   }
 }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.common.FormatLevel;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.RequestQueue.Pending;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
@@ -154,7 +155,15 @@ final class Founding {
     if (!context.archive().isBlank(asked)) {
       throw new WentBack("the archive has blocks, but the keepers know of none");
     }
-    asked.stream().filter(node -> shown.containsKey(node.id())).forEach(blank::add);
+    if (ForeignStores.among(shown, "").inWords().orElse(null) instanceof String evidence) {
+      throw new WentBack(evidence);
+    }
+    List<String> silent =
+        asked.stream().map(Member::id).filter(node -> !shown.containsKey(node)).toList();
+    if (!silent.isEmpty()) {
+      throw new Unavailable(silent + " have not said whether they hold a catalog's runs");
+    }
+    blank.addAll(asked);
   }
 
   private Transaction firstChanges(Rows base) {

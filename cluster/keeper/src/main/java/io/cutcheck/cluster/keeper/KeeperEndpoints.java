@@ -67,19 +67,24 @@ final class KeeperEndpoints {
       throw NotServing.tooOld(last.level(), caller.level());
     }
     Sighting heard = caller.heard();
-    if (heard != null && !has(heard) && !(recent.await(heard, USUAL_LAG) && has(heard))) {
+    if (!has(caller) && !(heard != null && recent.await(heard, USUAL_LAG) && has(caller))) {
       barrier(caller);
     }
     return role;
   }
 
-  private boolean has(Sighting heard) throws IOException, InterruptedException {
-    Sighting own = recent.newest();
-    if (own == null) {
+  private boolean has(LogCall.Caller caller) throws IOException, InterruptedException {
+    Sighting heard = caller.heard();
+    if (heard == null && caller.clusterHere() == 0) {
+      return true;
+    }
+    if (!(recent.newest() instanceof Sighting own)) {
       return false;
     }
-    return own.open() == heard.open() && own.position() >= heard.position()
-        || context.replica().read(view -> view.accountsFor(heard));
+    boolean sameTerm =
+        heard != null && own.open() == heard.open() && own.position() >= heard.position();
+    return sameTerm && own.cluster() == caller.clusterHere()
+        || context.replica().read(view -> WentBack.shownBy(caller, view).isEmpty());
   }
 
   private LogCall.Results execute(LogCall.Commands commands)
@@ -138,8 +143,12 @@ final class KeeperEndpoints {
 
   private LogCall.Offer backUp(LogCall.Caller caller) throws IOException, InterruptedException {
     admit(caller);
-    Sighting at = barrier();
-    return context.offers().offer(out -> view(at, view -> BackupFile.write(view, out)));
+    if (barrier() == null) {
+      throw NotServing.refused(BackupFile.NOTHING_TO_BACK_UP);
+    }
+    return context
+        .offers()
+        .offer(out -> context.replica().read(view -> BackupFile.write(view, out)));
   }
 
   private LogCall.Repaired rebuild(LogCall.Repair repair) throws IOException, InterruptedException {

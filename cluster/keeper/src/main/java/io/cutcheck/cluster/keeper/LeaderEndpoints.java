@@ -75,9 +75,7 @@ final class LeaderEndpoints {
     return read(
         leader,
         view -> {
-          if (!view.accountsFor(caller.heard())) {
-            leader.inbox().report(WentBack.shownBy("a node", caller.heard(), view));
-          }
+          WentBack.shownBy(caller, view).ifPresent(leader.inbox()::report);
           if (leader.obstacle() instanceof NotServing why) {
             throw why;
           }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Answer;
 import io.cutcheck.cluster.catalog.Envelope;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A call between the nodes' parts of the log, and the messages of all such calls. A {@link
@@ -54,8 +55,12 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   static final LogCall<Blocks, Boolean> CONFIRM =
       new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
 
-  /** What a caller shows: the newest position that it has heard, and the format that it reads. */
-  record Caller(Sighting heard, int level) {}
+  /**
+   * What a caller shows: the newest position that it has heard, and the format that it reads.
+   *
+   * @param clusterHere the one that it has last known at these ZooKeeper servers, or zero
+   */
+  record Caller(Sighting heard, int level, long clusterHere) {}
 
   /**
    * @param cluster the one that the sender means, or zero if it knows of none. If the leader's is
@@ -99,7 +104,17 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
     }
   }
 
-  record Sightings(List<Sighting> all) {}
+  /**
+   * What a node knows of catalogs.
+   *
+   * @param clusterHere as in a {@link Caller}
+   * @param storeIds those of the catalogs whose runs lie on its disk
+   */
+  record Sightings(List<Sighting> all, long clusterHere, List<String> storeIds) {
+    Sightings {
+      storeIds = Objects.requireNonNullElse(storeIds, List.of());
+    }
+  }
 
   /**
    * @param process tells apart the clocks of a node's processes
@@ -114,8 +129,12 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   /**
    * @param number tells a repetition from a new request
    * @param backup null if there is none
+   * @param backupOf null if there is none, or a node of 3.0 asks
    */
-  record Repair(long number, boolean force, Offer backup) {}
+  record Repair(long number, boolean force, Offer backup, BackupOwner backupOf) {}
+
+  /** The cluster that made a backup. */
+  record BackupOwner(long cluster, String storeId) {}
 
   /** One of the two is null. */
   record Repaired(RebuildResult result, String refusal) {}

@@ -44,7 +44,7 @@ record LogContext(
 
   /** How this keeper, rather than its node, shows itself. */
   LogCall.Caller keeper() {
-    return new LogCall.Caller(replica.recent().newest(), level);
+    return new LogCall.Caller(replica.recent().newest(), level, 0);
   }
 
   /** Asks these nodes side by side. The answers are in their order, and lack those that failed. */

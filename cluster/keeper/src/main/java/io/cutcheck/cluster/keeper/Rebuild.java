@@ -1,16 +1,25 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.Doubt;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.team.RestoredAccess;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +28,11 @@ import org.slf4j.LoggerFactory;
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+  private static final Duration YOUNG = Duration.ofDays(1);
   private static final String IN_DOUBT =
-      " Every batch is in doubt, and none passes until `cutcheck cluster rebuild --accept PREFIX`.";
+      " Every batch is in doubt, also one that begins later, and none passes until `cutcheck"
+          + " cluster rebuild --accept PREFIX`. Send the latest runs, suites, pins and mutes again."
+          + " Nothing expires until `--accept ''`.";
 
   private final LogContext context;
   private final ChainWriter chain;
@@ -35,6 +47,16 @@ final class Rebuild {
   static RebuildResult needless(HeadValue head) {
     long position = head.block() == null ? 0 : head.block().position();
     return new RebuildResult(false, position, "The cluster is serving, so nothing was changed.");
+  }
+
+  /** Only such a cluster gives way to another, so that one stray disk can't end an old one. */
+  static boolean isYoung(Rows rows) {
+    return ClusterState.clock(rows) < YOUNG.toMillis();
+  }
+
+  static RebuildRefused unreadableBackup(IOException why) {
+    return new RebuildRefused(
+        "nothing was rebuilt, because the backup can't be read: " + why.getMessage());
   }
 
   RebuildResult run(LogCall.Repair repair) throws IOException, InterruptedException {
@@ -67,23 +89,50 @@ final class Rebuild {
   private Optional<RebuildResult> attempt(LogCall.Repair repair, boolean settled)
       throws IOException, InterruptedException {
     try (DraftRows rows = emptyRows()) {
-      var source = new RebuildSource(context, chain.head().block());
+      RebuildSource source = RebuildSource.survey(context, chain.head().block());
       source.replay(rows);
       if (source.doubts().isEmpty()) {
+        if (isOfOtherCluster(repair.backupOf(), rows)) {
+          throw new RebuildRefused(
+              "nothing was rebuilt, because the backup is of another cluster than the archive,"
+                  + " which is whole. Repeat this without --backup");
+        }
         return Optional.of(
             begin(rows, source, _ -> {}, "the archive, with every acknowledged call."));
       }
       if (!settled) {
         return Optional.empty();
       }
-      if (source.end().isPresent() || repair.backup() == null) {
-        return Optional.of(despiteDoubts(rows, source, repair));
+      OptionalLong rival = rival(rows, source, repair);
+      if (rival.isPresent()) {
+        try (DraftRows its = emptyRows()) {
+          RebuildSource other = source.givenUpFor(rival.getAsLong());
+          other.replay(its);
+          if (other.end().isPresent()
+              || repair.backupOf() != null && repair.backupOf().cluster() == rival.getAsLong()) {
+            return Optional.of(despiteDoubts(its, other, repair));
+          }
+        }
       }
-      restore(repair.backup(), rows);
-      rows.moveTo(source.farBeyond(rows.at()));
-      BackupFile.dropVerdicts(rows);
-      return Optional.of(force(rows, source, "the backup, and its runs are being checked again"));
+      return Optional.of(despiteDoubts(rows, source, repair));
     }
+  }
+
+  private static boolean isOfOtherCluster(LogCall.BackupOwner backup, DraftRows rows) {
+    return backup != null && backup.cluster() != rows.at().cluster();
+  }
+
+  /** The cluster in whose place blank nodes have founded the one that was replayed, if any. */
+  private OptionalLong rival(DraftRows replayed, RebuildSource source, LogCall.Repair repair)
+      throws IOException, InterruptedException {
+    if (source.end().isEmpty()
+        || context.archive() instanceof BucketArchive
+        || !replayed.read(Rebuild::isYoung)) {
+      return OptionalLong.empty();
+    }
+    return isOfOtherCluster(repair.backupOf(), replayed) && source.hasDataOf(repair.backupOf())
+        ? OptionalLong.of(repair.backupOf().cluster())
+        : replayed.view(source::predecessor);
   }
 
   private DraftRows emptyRows() {
@@ -91,7 +140,14 @@ final class Rebuild {
     return new DraftRows(context.replica(), BlockId.origin(cluster));
   }
 
-  private RebuildResult despiteDoubts(
+  private RebuildResult despiteDoubts(DraftRows rows, RebuildSource source, LogCall.Repair repair)
+      throws IOException, InterruptedException {
+    return source.end().isPresent() || repair.backup() == null
+        ? fromWhatIsLeft(rows, source, repair)
+        : fromBackup(rows, source, repair);
+  }
+
+  private RebuildResult fromWhatIsLeft(
       DraftRows replayed, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
     boolean own = source.isBehindOwnRows();
@@ -103,12 +159,18 @@ final class Rebuild {
     what += repair.backup() == null ? "" : ", and not from the backup";
     // A backup implies force. A lone snapshot may be what an interrupted rebuild made of that
     // backup.
-    if (!repair.force() && (repair.backup() == null || source.chain().last().isPresent())) {
+    if (!repair.force()
+        && (repair.backup() == null
+            || source.chain().last().isPresent()
+            || isOfOtherCluster(repair.backupOf(), replayed)
+            || replayed.read(source::foreignStores).inWords().isPresent())) {
       throw new RebuildRefused(
           "nothing was rebuilt, because acknowledged calls may be missing: %s. Start the missing nodes and try again%s. With --force, the cluster goes on from %s"
               .formatted(
                   String.join("; ", source.doubts()),
-                  source.end().isEmpty() ? ", or give --backup" : "",
+                  source.end().isEmpty()
+                      ? ", put back the `archive` folders beside `store`, or give --backup"
+                      : "",
                   what));
     }
     try (DraftRows copy = emptyRows()) {
@@ -116,24 +178,72 @@ final class Rebuild {
         copy.copyReplica();
       }
       DraftRows rows = own ? copy : replayed;
-      rows.moveTo(source.farBeyond(rows.at()));
+      jump(rows, source);
       return force(rows, source, what);
     }
   }
 
-  private void restore(LogCall.Offer backup, DraftRows rows) throws RebuildRefused {
+  private RebuildResult fromBackup(DraftRows rows, RebuildSource source, LogCall.Repair repair)
+      throws IOException, InterruptedException {
     try {
-      context.offers().fetch(backup, in -> BackupFile.read(in, rows));
+      context.offers().fetch(repair.backup(), in -> BackupFile.read(in, rows));
     } catch (IOException e) {
-      throw new RebuildRefused(
-          "nothing was rebuilt, because the backup can't be read: " + e.getMessage());
+      throw unreadableBackup(e);
     }
+    if (!repair.force()
+        && rows.read(source::foreignStores).inWords().orElse(null) instanceof String foreign) {
+      throw new RebuildRefused(
+          "nothing was rebuilt, because %s than the backup's. Give the right backup, or stop those nodes. With --force, the cluster goes on from this backup, and takes their disks over"
+              .formatted(foreign));
+    }
+    jump(rows, source);
+    BackupFile.dropVerdicts(rows);
+    return force(rows, source, "the backup, and its runs are being checked again");
+  }
+
+  /** The positions in between get a term of their own, so that no lost block passes for one. */
+  private void jump(DraftRows rows, RebuildSource source) throws IOException, InterruptedException {
+    BlockId end = rows.at();
+    rows.moveTo(end.jumpTo(end.position() + 1));
+    rows.write(tx -> HistoryTable.open(tx, context.tasks().random().nextLong()));
+    rows.moveTo(source.farBeyond(end));
   }
 
   private RebuildResult force(DraftRows rows, RebuildSource source, String what)
       throws IOException, InterruptedException {
-    rows.write(Doubt::raise);
-    return begin(rows, source, HistoryTable::force, what + "." + IN_DOUBT);
+    String recorded = rows.read(Terms::read).location();
+    if (!recorded.isEmpty()
+        && Terms.DISKS.equals(recorded) != Terms.DISKS.equals(source.location())) {
+      throw new RebuildRefused(
+          "nothing was rebuilt: that catalog keeps its files on %s, and these nodes on %s. Correct their --store"
+              .formatted(recorded, source.location()));
+    }
+    Call call = Call.at(rows.at().position() - 1).by("rebuild", context.clock().now());
+    var removed = new ArrayList<String>();
+    rows.write(
+        tx -> {
+          Doubt.raise(tx);
+          removed.addAll(RestoredAccess.removeAll(tx, call));
+          takeOver(tx, source, rows.at().cluster());
+        });
+    String access =
+        removed.isEmpty()
+            ? " No named token or hook is in force."
+            : " These may have been revoked, so they were removed; make again those that you need: %s."
+                .formatted(String.join(", ", removed));
+    return begin(rows, source, HistoryTable::force, what + "." + IN_DOUBT + access);
+  }
+
+  /** The members, their disks and their bucket are this cluster's from now on. */
+  private void takeOver(Transaction tx, RebuildSource source, long cluster) {
+    List<String> foreign = source.foreignStores(tx).ids();
+    FormerClusters.add(tx, source.clustersOtherThan(cluster), foreign);
+    Terms terms = Terms.read(tx);
+    String storeId =
+        terms.storeId().isEmpty() && !foreign.isEmpty() ? foreign.getFirst() : terms.storeId();
+    if (!storeId.isEmpty()) {
+      terms.withStore(storeId, source.location()).write(tx);
+    }
   }
 
   /** The rows become a snapshot, which the new head follows. */

@@ -2,10 +2,13 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockHome;
 import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.LongestChain;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What is left of a catalog, and every reason to fear that it lacks an acknowledged call. */
 final class RebuildSource {
@@ -20,19 +24,74 @@ final class RebuildSource {
 
   private final LogContext context;
   private final LogBlock head;
+
+  /** The end of the second cluster whose place this one would take, or null. */
+  private final BlockId givenUp;
+
   private final LongestChain chain;
   private final Map<String, LogCall.Sightings> sightings;
   private final List<String> doubts;
 
-  /** Surveys the archive and the nodes. The head may be null. */
-  RebuildSource(LogContext context, LogBlock head) throws IOException, InterruptedException {
+  private RebuildSource(LogContext context, LogBlock head, OptionalLong cluster, BlockId givenUp)
+      throws IOException, InterruptedException {
     this.context = context;
     this.head = head;
-    OptionalLong cluster =
-        head == null ? OptionalLong.empty() : OptionalLong.of(head.id().cluster());
+    this.givenUp = givenUp;
     chain = context.archive().survey(cluster);
     sightings = context.sightings();
     doubts = new ArrayList<>(chain.doubts());
+  }
+
+  /** Surveys the archive and the nodes. The head may be null. */
+  static RebuildSource survey(LogContext context, LogBlock head)
+      throws IOException, InterruptedException {
+    OptionalLong cluster =
+        head == null ? OptionalLong.empty() : OptionalLong.of(head.id().cluster());
+    return new RebuildSource(context, head, cluster, null);
+  }
+
+  /** What is left of another cluster, which would take the place of this one. */
+  RebuildSource givenUpFor(long cluster) throws IOException, InterruptedException {
+    var other = new RebuildSource(context, null, OptionalLong.of(cluster), end().orElseThrow());
+    List<String> nodes =
+        sightings.keySet().stream()
+            .filter(node -> sightings.get(node).clusterHere() == cluster)
+            .toList();
+    other.doubts.addFirst(
+        "blank nodes have founded a second cluster, which --force gives up at %s. To keep it instead, empty the folders of the first one's nodes%s"
+            .formatted(other.givenUp, nodes.isEmpty() ? "" : ", " + nodes));
+    return other;
+  }
+
+  /** A cluster that a node has known at these ZooKeeper servers, before the head's was founded. */
+  OptionalLong predecessor(CatalogView view) {
+    return sightings.values().stream()
+        .mapToLong(LogCall.Sightings::clusterHere)
+        .filter(cluster -> head != null && !view.accountsForCluster(cluster))
+        .findFirst();
+  }
+
+  boolean hasDataOf(LogCall.BackupOwner backup) {
+    return ForeignStores.anyHas(sightings, backup.storeId())
+        || sightings.values().stream().anyMatch(shown -> shown.clusterHere() == backup.cluster());
+  }
+
+  /** Those that have been at these ZooKeeper servers. */
+  List<Long> clustersOtherThan(long cluster) {
+    return Stream.concat(
+            sightings.values().stream().map(LogCall.Sightings::clusterHere),
+            Stream.ofNullable(givenUp).map(BlockId::cluster))
+        .filter(other -> other != 0 && other != cluster)
+        .toList();
+  }
+
+  ForeignStores foreignStores(Rows rows) {
+    return ForeignStores.among(sightings, Terms.read(rows).storeId());
+  }
+
+  /** Where this node keeps files, as {@link Terms} say it. */
+  String location() {
+    return context.archive() instanceof BucketArchive bucket ? bucket.location() : Terms.DISKS;
   }
 
   LongestChain chain() {
@@ -66,6 +125,7 @@ final class RebuildSource {
     }
     if (!(chain.last().orElse(null) instanceof LogBlock last)) {
       doubts.add(end().isPresent() ? "only a snapshot is left" : "no archive is left");
+      doubtStores(rows);
       return;
     }
     if (!rows.at().equals(last.id())) {
@@ -81,6 +141,17 @@ final class RebuildSource {
           doubt(view, last.home());
           return null;
         });
+    doubtStores(rows);
+  }
+
+  private void doubtStores(DraftRows rows) throws IOException, InterruptedException {
+    rows.read(this::foreignStores)
+        .inWords()
+        .ifPresent(foreign -> doubts.add(foreign + ", and --force takes their disks over"));
+    String recorded = rows.read(Terms::read).location();
+    if (!recorded.isEmpty() && !recorded.equals(location())) {
+      doubts.add("%s is a copy of %s, where later calls may be".formatted(location(), recorded));
+    }
   }
 
   private void doubt(CatalogView view, BlockHome home) {

@@ -2,8 +2,10 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.Sighting;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Somebody knows of a confirmed block that the head's history lacks. */
 final class WentBack extends IOException {
@@ -11,7 +13,7 @@ final class WentBack extends IOException {
     super(evidence);
   }
 
-  static WentBack shownBy(String node, Sighting heard, CatalogView view) {
+  private static WentBack shownBy(String node, Sighting heard, CatalogView view) {
     return new WentBack(
         "%s has heard of position %d, which %s"
             .formatted(
@@ -22,14 +24,30 @@ final class WentBack extends IOException {
                     : "does not lead to " + view.at()));
   }
 
-  /** The first of these nodes' positions that the rows don't account for. */
+  /** What a caller knows that the rows don't account for. */
+  static Optional<WentBack> shownBy(LogCall.Caller caller, CatalogView view) {
+    List<Sighting> heard = Stream.ofNullable(caller.heard()).toList();
+    return shownBy("a node", new LogCall.Sightings(heard, caller.clusterHere(), List.of()), view);
+  }
+
+  private static Optional<WentBack> shownBy(
+      String node, LogCall.Sightings shown, CatalogView view) {
+    for (Sighting heard : shown.all()) {
+      if (!view.accountsFor(heard)) {
+        return Optional.of(shownBy(node, heard, view));
+      }
+    }
+    return view.accountsForCluster(shown.clusterHere())
+        ? Optional.empty()
+        : Optional.of(
+            new WentBack(
+                node + " has the data of another cluster, which was at these keepers' addresses"));
+  }
+
+  /** The first thing that these nodes know and the rows don't account for. */
   static Optional<WentBack> among(Map<String, LogCall.Sightings> shown, CatalogView view) {
     return shown.entrySet().stream()
-        .flatMap(
-            node ->
-                node.getValue().all().stream()
-                    .filter(heard -> !view.accountsFor(heard))
-                    .map(heard -> shownBy(node.getKey(), heard, view)))
+        .flatMap(node -> shownBy(node.getKey(), node.getValue(), view).stream())
         .findFirst();
   }
 }

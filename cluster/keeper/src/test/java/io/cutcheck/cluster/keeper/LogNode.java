@@ -50,7 +50,9 @@ final class LogNode {
     var tasks = new BackgroundTasks();
     var peers =
         new Peers(coordination, new HttpTransport(options.credentials(), coordination), tasks);
-    service = CatalogService.start(data, peers, coordination, tasks, Optional.empty(), 3, origin);
+    service =
+        CatalogService.start(
+            data, peers, coordination, tasks, Optional.empty(), 3, origin, List::of);
     endpoints.addAll(service.endpoints());
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     addTestCalls();

@@ -3,10 +3,14 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
+import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -127,7 +131,7 @@ class RebuildTest {
           log.cluster.node("n4").call(() -> backUp(log.service("n4"), bytes));
           Path backup =
               Files.write(log.blankDisk().folder().resolveSibling("backup"), bytes.toByteArray());
-          assertThat(BackupFile.verify(Files.newInputStream(backup))).isZero();
+          assertThat(BackupFile.verify(backup).runs()).isZero();
           append(log, "c");
           blank(log, log.keepers());
           log.startAll();
@@ -220,15 +224,16 @@ class RebuildTest {
   }
 
   @Test
-  void aBlankClusterIsBackedUpWithoutBeingFounded() {
+  void aBlankClusterIsNeitherBackedUpNorFoundedByTheAttempt() {
     SimulatedCluster.play(
         0,
         cluster -> {
           var log = new SimulatedLog(cluster, 4, Home.DISKS, Set.of());
           log.startAll();
           var bytes = new ByteArrayOutputStream();
-          cluster.node("n3").call(() -> backUp(log.service("n3"), bytes));
-          assertThat(BackupFile.verify(new ByteArrayInputStream(bytes.toByteArray()))).isZero();
+          assertThatThrownBy(() -> cluster.node("n3").call(() -> backUp(log.service("n3"), bytes)))
+              .hasMessageContaining("nothing to back up");
+          assertThat(bytes.size()).isZero();
           assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
         });
   }
@@ -309,24 +314,183 @@ class RebuildTest {
         });
   }
 
+  private static void foundAnew(SimulatedLog log) throws Exception {
+    log.cluster.clock().sleep(Duration.ofSeconds(6));
+    log.kill("n3");
+    log.kill("n4");
+    blank(log, log.keepers());
+    for (String keeper : log.keepers()) {
+      log.start(keeper);
+    }
+    append(log, "new");
+  }
+
   @Test
-  void aClusterThatWasFoundedAnewIsNotStoppedByTheOldOnesNodes() {
+  void aClusterIsNotStoppedByNodesThatComeFromOtherKeepers() {
     play(
         5,
         Home.DISKS,
         log -> {
-          log.cluster.clock().sleep(Duration.ofSeconds(6));
-          log.kill("n3");
-          log.kill("n4");
-          blank(log, log.keepers());
-          for (String keeper : log.keepers()) {
-            log.start(keeper);
-          }
-          append(log, "new");
+          log.ensemble = "x0,x1,n2";
+          foundAnew(log);
           log.startAll();
           log.awaitWhole();
           append(log, "newer");
           assertThat(names(log, "n4")).containsExactly("new", "newer");
+        });
+  }
+
+  @Test
+  void aClusterThatWasFoundedInTheOldOnesPlaceStopsAndGivesWayToIt() {
+    play(
+        6,
+        Home.DISKS,
+        log -> {
+          log.kill("n5");
+          log.setDisk("n5", log.blankDisk());
+          foundAnew(log);
+          log.start("n5");
+          log.cluster.clock().sleep(Duration.ofMinutes(2));
+          log.kill("n5");
+          log.start("n3");
+          log.start("n4");
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> names(log, "n1")).hasMessageContaining("cluster rebuild");
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("second cluster", "[n3, n4]", "--force");
+
+          log.rebuild("n0", true, NO_BACKUP);
+          log.startAll();
+          log.awaitWhole();
+          append(log, "c");
+          assertThat(names(log, "n5")).containsExactly("a", "b", "c");
+        });
+  }
+
+  @Test
+  void theSecondClusterGoesOnWholeOnceTheFirstOnesDisksAreEmptied() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          foundAnew(log);
+          log.start("n3");
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          log.kill("n3");
+          log.setDisk("n3", log.blankDisk());
+          log.start("n3");
+          assertThat(log.rebuild("n0", false, NO_BACKUP).changed()).isTrue();
+          assertThat(names(log, "n0")).containsExactly("new");
+        });
+  }
+
+  /** Of a catalog whose store has this id. */
+  private static Optional<Path> backupWithStore(SimulatedLog log, String storeId) throws Exception {
+    log.execute("n0", new ReviseTerms(Terms.NONE.withStore(storeId, Terms.DISKS)));
+    return backup(log);
+  }
+
+  private static Optional<Path> backup(SimulatedLog log) throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    log.cluster.node("n0").call(() -> backUp(log.service("n0"), bytes));
+    return Optional.of(
+        Files.write(log.blankDisk().folder().resolveSibling("backup"), bytes.toByteArray()));
+  }
+
+  @Test
+  void noClusterIsFoundedWhileAMemberHasRestoredRuns() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          Optional<Path> backup = backupWithStore(log, "first");
+          blank(log, log.nodes);
+          log.storeIds.put("n4", List.of("first"));
+          log.startAll();
+          assertThatThrownBy(() -> append(log, "new")).hasMessageContaining("cluster rebuild");
+
+          log.storeIds.put("n3", List.of("other"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, backup))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("[n3] hold the runs of another catalog than the backup's");
+          log.storeIds.remove("n3");
+          assertThat(log.rebuild("n0", false, backup).changed()).isTrue();
+          assertThat(log.rebuild("n0", false, backup).changed()).isFalse();
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void aClusterThatWasFoundedBeforeTheRestoredRunsCameGivesWayToTheirBackup() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          Optional<Path> backup = backupWithStore(log, "first");
+          blank(log, log.nodes);
+          log.startAll();
+          append(log, "new");
+          assertThatThrownBy(() -> log.rebuild("n0", true, backup))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("lacks calls that the backup has");
+
+          log.storeIds.put("n4", List.of("first"));
+          for (Optional<Path> given : List.of(NO_BACKUP, backup)) {
+            assertThatThrownBy(() -> log.rebuild("n0", false, given))
+                .isInstanceOf(RebuildRefused.class)
+                .hasMessageContaining("[n4] hold the runs of another catalog");
+          }
+          assertThat(names(log, "n1")).containsExactly("new");
+          assertThat(log.rebuild("n3", true, backup).changed()).isTrue();
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+        });
+  }
+
+  @Test
+  void whatWasRestoredFromAnEarlierBackupDoesNotPassForALaterOne() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Optional<Path> earlier = backup(log);
+          append(log, "c");
+          Optional<Path> later = backup(log);
+          blank(log, log.nodes);
+          log.startAll();
+          log.rebuild("n0", false, earlier);
+
+          assertThatThrownBy(() -> log.rebuild("n0", false, later))
+              .isInstanceOf(RebuildRefused.class);
+          BackupSummary restored = BackupFile.verify(backup(log).orElseThrow());
+          assertThat(restored.succeeds(BackupFile.verify(earlier.orElseThrow()))).isTrue();
+          assertThat(restored.succeeds(BackupFile.verify(later.orElseThrow()))).isFalse();
+        });
+  }
+
+  @Test
+  void aTokenThatWasRevokedAfterTheArchiveWasCopiedDoesNotReturn() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Call call = Call.at(log.service("n0").catalog().position());
+          log.execute(
+              "n0", new TokenRow.Create(call, new TokenRow("leaked", "ab", "write", Prefixes.ANY)));
+          log.awaitWhole();
+          for (String node : log.nodes) {
+            log.kill(node);
+            SimulatedLog.Disk restored = log.blankDisk();
+            Files.createDirectories(restored.folder());
+            Folders.copy(
+                log.disk(node).folder().resolve("archive"), restored.folder().resolve("archive"));
+            log.setDisk(node, restored);
+          }
+          log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThat(log.rebuild("n0", true, NO_BACKUP).message()).contains("the token leaked");
+          assertThat(log.read("n1", new TokenRow.All())).isEmpty();
         });
   }
 }

@@ -57,6 +57,8 @@ final class SimulatedLog {
   final Map<String, Integer> levels = new HashMap<>();
   final Map<String, Optional<MemoryBucket>> otherStores = new HashMap<>();
   final Set<String> withoutBucket = new HashSet<>();
+  final Map<String, List<String>> storeIds = new HashMap<>();
+  String ensemble = "n0,n1,n2";
   Origin origin = Origin.NONE;
   Consumer<String> afterStart = _ -> {};
   Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
@@ -143,7 +145,13 @@ final class SimulatedLog {
                 node.tasks());
     var around =
         new CatalogService.Surroundings(
-            arbiter.of(node), disk.rows(), archive, bySeats, SimulatedNode.SESSION_TIMEOUT);
+            arbiter.of(node),
+            disk.rows(),
+            archive,
+            bySeats,
+            SimulatedNode.SESSION_TIMEOUT,
+            ensemble,
+            () -> storeIds.getOrDefault(id, List.of()));
     services.put(
         id, new CatalogService(disk.folder(), node.peers(), tasksOf.apply(node), origin, around));
     node.serve(services.get(id).endpoints());

@@ -12,21 +12,12 @@ import io.cutcheck.cluster.keeper.RebuildResult;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.Supplier;
 
-/**
- * Backing the catalog up, and rebuilding it.
- *
- * @param obstacle why this node is not ready
- */
-public record RecoveryRoutes(
-    CatalogService log, ScratchFolder scratch, Supplier<Optional<String>> obstacle) {
+/** Backing the catalog up, and rebuilding it. */
+public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
   public void addTo(Routes routes) {
     routes.dump("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
@@ -34,7 +25,10 @@ public record RecoveryRoutes(
   }
 
   private void backUp(HttpCall call) throws IOException {
-    log.catalog().barrier(); // Once the answer has begun, a failure can only cut it off.
+    // Once the answer has begun, a failure can only cut it off.
+    if (log.catalog().barrier() == 0) {
+      throw new HttpProblem(409, BackupFile.NOTHING_TO_BACK_UP);
+    }
     call.stream("application/octet-stream", -1, log::backup);
   }
 
@@ -58,16 +52,7 @@ public record RecoveryRoutes(
     }
     call.requireClient(); // There may be no catalog that could give this call a position.
     try {
-      RebuildResult result = log.rebuild(new RebuildOptions(force, backup));
-      if (result.position() == 0
-          && obstacle.get().filter(why -> why.contains("cluster rebuild")).isPresent()) {
-        throw new HttpProblem(
-            409,
-            "nothing was rebuilt: this node has runs, but no node has their catalog. Start the"
-                + " nodes that have it, put back the `archive` folders beside `store`, or give"
-                + " --backup");
-      }
-      return result;
+      return log.rebuild(new RebuildOptions(force, backup));
     } catch (RebuildRefused e) {
       throw new HttpProblem(409, e.getMessage());
     }
@@ -78,8 +63,8 @@ public record RecoveryRoutes(
       throw new HttpProblem(
           422, "a version before 3.0 has made this backup; restore it with that, and then upgrade");
     }
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(backup))) {
-      BackupFile.verify(in);
+    try {
+      BackupFile.verify(backup);
     } catch (DamagedData e) {
       throw new HttpProblem(422, e.getMessage());
     }
@@ -95,6 +80,9 @@ public record RecoveryRoutes(
     return new RebuildResult(
         true,
         log.catalog().position(),
-        "no batch whose name begins with \"%s\" is in doubt".formatted(prefix));
+        "no batch whose name begins with \"%s\" is in doubt".formatted(prefix)
+            + (prefix.isEmpty()
+                ? ""
+                : ". After a forced rebuild nothing expires until --accept ''"));
   }
 }

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -34,8 +35,8 @@ final class DiskMark implements ViewReader.Owner {
     try {
       Path mark = store.resolve(PREFIX + storeId);
       List<Path> others =
-          DurableFiles.list(store).stream()
-              .filter(file -> file.getFileName().toString().matches(PREFIX + "[0-9a-f]{16}"))
+          ids().stream()
+              .map(id -> store.resolve(PREFIX + id))
               .filter(file -> !file.equals(mark))
               .toList();
       if (!others.isEmpty() && folders.runs() > 0) {
@@ -50,6 +51,38 @@ final class DiskMark implements ViewReader.Owner {
         }
         DurableFiles.syncFolder(store);
         marked = storeId;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private List<String> ids() throws IOException {
+    return DurableFiles.list(store).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(name -> name.matches(PREFIX + "[0-9a-f-]+"))
+        .map(name -> name.substring(PREFIX.length()))
+        .toList();
+  }
+
+  List<String> ownersOfRuns() throws IOException {
+    return folders.runs() > 0 ? ids() : List.of();
+  }
+
+  @Override
+  public void succeed(List<String> formerIds, String storeId) throws IOException {
+    if (formerIds.isEmpty() || storeId.equals(marked)) {
+      return;
+    }
+    lock.lock();
+    try {
+      for (String id : ids()) {
+        if (formerIds.contains(id)) {
+          Files.move(
+              store.resolve(PREFIX + id),
+              store.resolve(PREFIX + storeId),
+              StandardCopyOption.ATOMIC_MOVE);
+        }
       }
     } finally {
       lock.unlock();

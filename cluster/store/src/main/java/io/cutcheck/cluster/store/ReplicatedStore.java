@@ -83,6 +83,11 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public List<String> ownersOfRuns() throws IOException {
+    return disk.mark().ownersOfRuns();
+  }
+
+  @Override
   public void start() {
     terms.start();
     fence.start();

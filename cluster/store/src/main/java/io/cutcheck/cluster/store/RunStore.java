@@ -140,6 +140,11 @@ public interface RunStore {
    */
   void bind() throws IOException;
 
+  /** The store ids of the catalogs whose runs lie on this node's disk. It needs no catalog. */
+  default List<String> ownersOfRuns() throws IOException {
+    return List.of();
+  }
+
   /** Starts the background work. Called once, after {@link #bind}. */
   void start();
 

@@ -4,12 +4,15 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * What a writer or a repair must know of one state of the catalog.
@@ -17,8 +20,19 @@ import io.cutcheck.cluster.catalog.run.RunTable;
  * @param stamp a position that this state includes, and no lower than its fence
  * @param file the row that was asked for, or null if there is none
  * @param source the logs from which that file can be computed again, or null
+ * @param formerStores see {@link FormerClusters#storeIds}
  */
-public record StoreView(Terms terms, DrainList drain, long stamp, FileRow file, FileRow source) {
+public record StoreView(
+    Terms terms,
+    DrainList drain,
+    long stamp,
+    FileRow file,
+    FileRow source,
+    List<String> formerStores) {
+  public StoreView {
+    formerStores = Objects.requireNonNullElse(formerStores, List.of());
+  }
+
   /**
    * Reads the view.
    *
@@ -33,7 +47,8 @@ public record StoreView(Terms terms, DrainList drain, long stamp, FileRow file, 
           DrainList.read(rows),
           Math.max(known, ClusterState.fence(rows)),
           file == null ? null : FileTable.FILES.get(rows, file).orElse(null),
-          file == null ? null : source(rows));
+          file == null ? null : source(rows),
+          FormerClusters.read(rows).storeIds());
     }
 
     private FileRow source(Rows rows) {

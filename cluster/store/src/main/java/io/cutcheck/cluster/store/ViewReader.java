@@ -17,6 +17,9 @@ final class ViewReader {
   /** Fails unless the files belong to the store with this id, which may be empty, or can now. */
   interface Owner {
     void require(String storeId) throws IOException;
+
+    /** A forced rebuild has given the files of those stores to the one with this id. */
+    default void succeed(List<String> formerIds, String storeId) throws IOException {}
   }
 
   private final Catalog catalog;
@@ -91,6 +94,7 @@ final class ViewReader {
     if (isElsewhere(view.terms())) {
       throw new ForeignCatalog(new WrongStore(view.terms().location(), location).getMessage());
     }
+    owner.succeed(view.formerStores(), view.terms().storeId());
     owner.require(view.terms().storeId());
     remember(view);
     return view;

@@ -11,13 +11,27 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** After a forced rebuild, any batch may lack runs that it was sent. None passes until accepted. */
+/**
+ * After a forced rebuild the catalog may lack anything that it was told: runs and whole batches,
+ * pins, edits of suites, the end of a mute. What was lost has no row to mark, so the doubt is the
+ * cluster's. No batch passes until an operator accepts its name, whenever it began, and nothing
+ * expires until all names are accepted.
+ */
 public final class Doubt {
   /**
-   * @param beforeId batches with lesser ids are in doubt
+   * @param beforeId batches with lesser ids are in doubt. Only 3.0 left later ones out
    * @param accepted but for those whose names begin with one of these
+   * @param raisedAt the rebuild's position. Zero if 3.0 wrote the row
    */
-  private record Extent(long beforeId, List<String> accepted) {}
+  private record Extent(long beforeId, List<String> accepted, long raisedAt) {
+    long position() {
+      return raisedAt > 0 ? raisedAt : ClusterState.positionOf(beforeId);
+    }
+
+    boolean accepts(String name) {
+      return accepted.stream().anyMatch(name::startsWith);
+    }
+  }
 
   private static final Table<Extent> EXTENT = new Table<>("doubt", Extent.class);
 
@@ -27,13 +41,16 @@ public final class Doubt {
 
     @Override
     public Void apply(Transaction tx) {
-      if (EXTENT.get(tx).orElse(null) instanceof Extent old && !old.accepted.contains(prefix)) {
-        call.set(tx, ClusterState.positionOf(old.beforeId), true, "the batches in doubt");
-        if (old.accepted.size() >= MOST_PREFIXES) {
+      if (EXTENT.get(tx).orElse(null) instanceof Extent old && !old.accepts(prefix)) {
+        call.set(tx, old.position(), true, "the batches in doubt");
+        List<String> all =
+            Stream.concat(
+                    old.accepted.stream().filter(it -> !it.startsWith(prefix)), Stream.of(prefix))
+                .toList();
+        if (all.size() > MOST_PREFIXES) {
           throw Refusal.busy("too many prefixes are accepted; give a shorter one");
         }
-        var all = Stream.concat(old.accepted.stream(), Stream.of(prefix)).toList();
-        EXTENT.put(tx, new Extent(old.beforeId, all));
+        EXTENT.put(tx, new Extent(old.beforeId, all, old.raisedAt));
         AuditTrail.note(tx, call, "accept batches", prefix);
         touch(tx);
       }
@@ -43,16 +60,21 @@ public final class Doubt {
 
   private Doubt() {}
 
-  /** Puts all batches that there are in doubt. */
+  /** Puts the cluster in doubt, and voids whatever was accepted before. */
   public static void raise(Transaction tx) {
-    EXTENT.put(tx, new Extent(ClusterState.newId(tx), List.of()));
+    EXTENT.put(tx, new Extent(Long.MAX_VALUE, List.of(), tx.position()));
     touch(tx);
+  }
+
+  /** Whether the operator has yet to accept the catalog as a whole. */
+  public static boolean isOpen(Rows rows) {
+    return EXTENT.get(rows).filter(doubt -> doubt.raisedAt > 0 && !doubt.accepts("")).isPresent();
   }
 
   public static boolean covers(Rows rows, BatchRow batch) {
     return EXTENT.get(rows).orElse(null) instanceof Extent doubt
         && batch.id() < doubt.beforeId
-        && doubt.accepted.stream().noneMatch(batch.name()::startsWith);
+        && !doubt.accepts(batch.name());
   }
 
   /** Readers keep what they have worked out until a batch's row changes. */

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.cluster;
 import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -31,10 +32,14 @@ public final class ClusterState {
     NUMBERS.set(tx, Math.max(fence(tx), position), "fence");
   }
 
-  /** How long runs are kept. Until that is set, nothing expires. */
+  /**
+   * How long runs are kept. Until that is set, and while there is {@link Doubt}, nothing expires.
+   */
   public static Optional<Duration> retention(Rows rows) {
     long millis = NUMBERS.get(rows, "retention");
-    return millis == 0 ? Optional.empty() : Optional.of(Duration.ofMillis(millis));
+    return millis == 0 || Doubt.isOpen(rows)
+        ? Optional.empty()
+        : Optional.of(Duration.ofMillis(millis));
   }
 
   public static void setRetention(Transaction tx, Duration retention) {
@@ -44,7 +49,7 @@ public final class ClusterState {
   /** How long runs that have passed are kept. Empty unless that is shorter than for the others. */
   public static Optional<Duration> passedRetention(Rows rows) {
     long millis = NUMBERS.get(rows, "retention-passed");
-    return millis == 0 || millis >= NUMBERS.get(rows, "retention")
+    return millis == 0 || millis >= retention(rows).map(Duration::toMillis).orElse(0L)
         ? Optional.empty()
         : Optional.of(Duration.ofMillis(millis));
   }

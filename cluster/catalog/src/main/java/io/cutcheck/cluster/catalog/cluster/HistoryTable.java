@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.cluster;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -27,6 +28,11 @@ public final class HistoryTable {
   public static long openAt(Rows rows, long position) {
     List<Row> last = rows.scan(OPENS.key(-position), OPENS.key().end(), 1);
     return last.isEmpty() ? 0 : CatalogCodec.read(last.getFirst().value(), Long.class);
+  }
+
+  /** Begins the keys of the rows that {@link #openAt} reads. */
+  public static Key opensKey() {
+    return OPENS.key();
   }
 
   /** A forced rebuild has given up whatever came before this block and is not in the rows. */
