@@ -136,8 +136,8 @@ final class Executions {
       if (names.size() > 1) {
         throw new ImportException(
             ("%s: by their places, the parts \"%s\" and \"%s\" are one execution, but not by their"
-                 + " names; import the parts of one execution alone, or give a --delimiter whose"
-                 + " group trace has only what their names share")
+                    + " names; import the parts of one execution alone, or give a --delimiter whose"
+                    + " group trace has only what their names share")
                 .formatted(parts.getFirst().file(), names.get(0), names.get(1)));
       }
       // In one file, an empty part may be any process's.

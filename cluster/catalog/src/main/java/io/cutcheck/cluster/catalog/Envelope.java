@@ -35,7 +35,7 @@ public record Envelope(String type, JsonNode body) {
       return Answer.refused(refusal);
     } catch (DamagedRows damage) {
       throw damage;
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | OutOfMemoryError e) {
       LOG.error("{} failed", type, e);
       return Answer.refused(new Refusal(Refusal.Kind.FAILED, type + " failed: " + e));
     }

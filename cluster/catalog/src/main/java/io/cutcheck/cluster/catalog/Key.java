@@ -118,6 +118,11 @@ public final class Key implements Comparable<Key> {
     }
   }
 
+  /** Its last part, which is a text. */
+  public String lastText() {
+    return (String) parts().getLast();
+  }
+
   /** Not a copy. */
   @JsonValue
   public byte[] bytes() {

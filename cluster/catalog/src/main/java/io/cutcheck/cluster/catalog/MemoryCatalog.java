@@ -42,7 +42,11 @@ public final class MemoryCatalog implements Catalog {
   public <R> R execute(Command<R> command) throws Unavailable {
     Answer answer = commit(overTheWire(Envelope.of(command), Envelope.class)::execute);
     while (inspect(WorkOff::isDue)) {
-      commit(new WorkOff()::apply);
+      commit(
+          tx -> {
+            WorkOff.step(tx);
+            return null;
+          });
     }
     return overTheWire(answer, Answer.class).to(command);
   }

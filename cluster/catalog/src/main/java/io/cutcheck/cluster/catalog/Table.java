@@ -78,6 +78,11 @@ public final class Table<V> {
     return between(rows, last == null ? all : all.with(last).end(), all.end());
   }
 
+  /** Lazily, and whatever their values are: the keys before one. */
+  public Stream<Key> keysBefore(Rows rows, Key before) {
+    return rows.stream(name, before).map(Row::key);
+  }
+
   public Stream<Entry<V>> between(Rows rows, Key from, Key before) {
     return rows.stream(from, before)
         .map(row -> new Entry<>(row.key(), CatalogCodec.read(row.value(), type)));

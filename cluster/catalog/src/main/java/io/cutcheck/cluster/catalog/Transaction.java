@@ -11,6 +11,9 @@ import java.util.function.Function;
 
 /** The rows as the block that is being made will leave them, and the changes that it has so far. */
 public final class Transaction implements Rows {
+  /** No command or background step writes a larger row. Every keeper must be able to hold it. */
+  public static final int LARGEST_ROW_BYTES = 16 << 20;
+
   private static final int MOST_REMEMBERED = 10_000;
 
   /** A row's value, decoded or encoded when that is first needed. With neither, there is no row. */
@@ -47,6 +50,10 @@ public final class Transaction implements Rows {
   private final Map<Key, Cell> read;
 
   private long bytes;
+  private long bytesRead;
+
+  /** Stays above zero if the heap runs out while an inner transaction's changes are taken over. */
+  private int halfTaken;
 
   /**
    * @param position the number of the block that applies the changes. All earlier ones are in the
@@ -70,8 +77,21 @@ public final class Transaction implements Rows {
   public <R> R atomically(Function<Transaction, R> work) {
     var inner = new Transaction(this, position, null);
     R result = work.apply(inner);
+    if (read != null) {
+      inner.changes.forEach(Transaction::requireFit);
+    }
+    halfTaken++;
     inner.changes.forEach(this::change);
+    halfTaken--;
     return result;
+  }
+
+  private static void requireFit(Key key, Cell cell) {
+    if (length(cell.json()) > LARGEST_ROW_BYTES) {
+      throw Refusal.busy(
+          "that would make the catalog's row %s larger than %d MiB"
+              .formatted(key, LARGEST_ROW_BYTES >> 20));
+    }
   }
 
   /** A null value deletes the row. */
@@ -97,6 +117,9 @@ public final class Transaction implements Rows {
 
   /** In the keys' order. */
   public List<Row> changes() {
+    if (halfTaken > 0) {
+      throw new IllegalStateException("the block has only a part of a command's changes");
+    }
     return changes.entrySet().stream()
         .map(row -> new Row(row.getKey(), row.getValue().json()))
         .toList();
@@ -105,6 +128,11 @@ public final class Transaction implements Rows {
   /** What the keys and values of the changes take. Only the outermost transaction counts them. */
   public long bytes() {
     return bytes;
+  }
+
+  /** What the values take that this block has read so far. Work that goes in steps stops by it. */
+  public long bytesRead() {
+    return base instanceof Transaction outer ? outer.bytesRead() : bytesRead;
   }
 
   @Override
@@ -127,7 +155,12 @@ public final class Transaction implements Rows {
     if (read.size() >= MOST_REMEMBERED) {
       read.clear();
     }
-    return read.computeIfAbsent(key, _ -> new Cell(base.get(key), null));
+    return read.computeIfAbsent(key, _ -> new Cell(counted(base.get(key)), null));
+  }
+
+  private byte[] counted(byte[] value) {
+    bytesRead += length(value);
+    return value;
   }
 
   @Override
@@ -138,6 +171,7 @@ public final class Transaction implements Rows {
     for (long size = limit; found.size() < limit && next.compareTo(before) < 0; size *= 2) {
       int most = (int) Math.min(size, Integer.MAX_VALUE);
       List<Row> page = base.scan(next, before, most);
+      page.forEach(row -> counted(row.value()));
       Key end = page.size() < most ? before : page.getLast().key().successor();
       merge(page, changes.subMap(next, end), found, limit);
       next = end;

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.team.RestoredAccess;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
@@ -218,7 +219,8 @@ final class Rebuild {
           "nothing was rebuilt: that catalog keeps its files on %s, and these nodes on %s. Correct their --store"
               .formatted(recorded, source.location()));
     }
-    Call call = Call.at(rows.at().position() - 1).by("rebuild", context.clock().now());
+    Call call =
+        Call.at(rows.at().position() - 1).by("rebuild", Prefixes.ANY, context.clock().now());
     var removed = new ArrayList<String>();
     rows.write(
         tx -> {

@@ -96,7 +96,8 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
             null,
             old.file() == null ? null : keep(tx, old.file()),
             new Findings(results, List.of(), old.engine(), Map.of()),
-            Setting.initially(results.any(Results.CANCELLED)));
+            Setting.initially(results.any(Results.CANCELLED)),
+            null);
     if (!check.needsJob()) {
       return check;
     }

@@ -60,7 +60,7 @@ final class BulkUploadRoutes {
       throw new Unavailable("this node has too many uploads open");
     }
     try (ReceivedUpload body = receive(call)) {
-      call.reply(200, Map.of("runs", take(call, batch, body)));
+      call.replyAboutOwnRuns(200, Map.of("runs", take(call, batch, body)));
     } catch (TooLarge e) {
       call.drainUpTo(0);
       throw unreadable(call, batch, 413, "the tar is longer than " + mostBytes + " bytes");

@@ -72,7 +72,9 @@ public record CheckRoutes(
     String run = call.name("run");
     CheckId id =
         catalog
-            .execute(new AskQuery(call.asSent(), run, question, querySpaceBytes))
+            .execute(
+                new AskQuery(
+                    call.asSent(), run, question, querySpaceBytes, call.caller().isReadOnly()))
             .orElseThrow(() -> ResourceLookup.noRun(run))
             .id();
     call.header("Location", "/v1/runs/" + run + "/queries/" + id.key());

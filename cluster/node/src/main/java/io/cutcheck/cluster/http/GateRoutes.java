@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.GateProblem;
 import io.cutcheck.cluster.jobs.SuiteCache;
-import io.cutcheck.cluster.reports.ForeignNames;
 import java.io.IOException;
 import java.net.URI;
 
@@ -21,9 +20,8 @@ public final class GateRoutes {
     new IssueRoutes(batches.issues()).addTo(routes);
   }
 
-  /** Every answer about a batch or an issue leaves through here. */
   static void reply(HttpCall call, Object answer) throws IOException {
-    call.reply(200, new ForeignNames(call.caller().prefixes()).hiddenIn(answer));
+    call.reply(200, answer);
   }
 
   /** Answers the gate's problems with their statuses. */

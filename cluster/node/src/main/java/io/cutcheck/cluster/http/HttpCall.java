@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
+import io.cutcheck.cluster.reports.ForeignNames;
 import io.cutcheck.query.Json;
 import io.cutcheck.trace.RunTags;
 import java.io.ByteArrayOutputStream;
@@ -255,7 +256,7 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
     requireClient();
     guarded = true;
-    return arrival.orElseThrow().by(caller.name(), Clock.SYSTEM.now());
+    return arrival.orElseThrow().by(caller.name(), caller.prefixes(), Clock.SYSTEM.now());
   }
 
   /** The latest position at which this writing call may have been sent. The body stays unread. */
@@ -274,8 +275,18 @@ public final class HttpCall implements PeerEndpoint.Request {
     return this;
   }
 
-  /** Answers with a report, a verdict, or anything that Jackson can write. */
+  /**
+   * Answers with a report, a verdict, or anything that Jackson can write. In the last, the names
+   * that the caller may not know are hidden.
+   */
   public void reply(int status, Object value) throws IOException {
+    boolean mayName = caller != null && !(value instanceof Json);
+    replyAboutOwnRuns(
+        status, mayName ? new ForeignNames(caller.prefixes()).hiddenIn(value) : value);
+  }
+
+  /** For an answer that has only what the call itself named, and whose logs may have any field. */
+  void replyAboutOwnRuns(int status, Object value) throws IOException {
     reply(
         status,
         JSON,

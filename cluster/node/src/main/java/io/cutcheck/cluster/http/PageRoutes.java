@@ -49,7 +49,8 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
     routes.get(
         "/v1/runs/{run}/vocabulary",
         call ->
-            call.reply(200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
+            call.replyAboutOwnRuns(
+                200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
     routes.readWithBody("/v1/runs/{run}/plans", this::plan);
   }
 
@@ -72,7 +73,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
     RunRow run = ResourceLookup.withLogs(found.run());
     try (var _ = hold(call, found.check())) {
       AnsweredQuestion asked = answeredQuestion(call, found);
-      call.reply(
+      call.replyAboutOwnRuns(
           200,
           services
               .views()
@@ -94,7 +95,7 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
     RunRow run = ResourceLookup.withLogs(found.run());
     try (var _ = hold(call, found.check())) {
       AnsweredQuestion asked = answeredQuestion(call, found);
-      call.reply(
+      call.replyAboutOwnRuns(
           200,
           services
               .views()
@@ -151,7 +152,8 @@ public record PageRoutes(ResourceLookup lookup, NodeServices services) {
   private void plan(HttpCall call) throws IOException, InterruptedException {
     Question question = AdHocQuestion.read(call, lookup).question();
     try (var _ = call.hold(AdHocQuestion.treeBytes(question.query().text()))) {
-      call.reply(200, services.views().plan(lookup.run(call), question, call::clientHasGone));
+      call.replyAboutOwnRuns(
+          200, services.views().plan(lookup.run(call), question, call::clientHasGone));
     } catch (QueryError e) {
       throw HttpProblem.pointingAt(e);
     }

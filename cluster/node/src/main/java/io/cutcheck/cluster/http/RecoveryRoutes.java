@@ -76,7 +76,9 @@ public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
     log.catalog()
         .execute(
             new Doubt.Accept(
-                Call.at(position).by(call.caller().name(), Clock.SYSTEM.now()), prefix));
+                Call.at(position)
+                    .by(call.caller().name(), call.caller().prefixes(), Clock.SYSTEM.now()),
+                prefix));
     return new RebuildResult(
         true,
         log.catalog().position(),

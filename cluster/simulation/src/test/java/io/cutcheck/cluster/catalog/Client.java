@@ -18,8 +18,10 @@ import io.cutcheck.cluster.catalog.cluster.Join;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
+import io.cutcheck.cluster.catalog.order.WorkOff;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -29,11 +31,13 @@ import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.suite.StoreSuite;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.Recount;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,10 +50,15 @@ final class Client {
   static final int QUESTIONS = 2;
   static final Duration RETENTION = Duration.ofMinutes(3);
 
-  final MemoryCatalog catalog = new MemoryCatalog();
+  final MemoryCatalog catalog;
   private long serial;
 
   Client() {
+    this(new MemoryCatalog());
+  }
+
+  Client(MemoryCatalog catalog) {
+    this.catalog = catalog;
     NODES.forEach(
         node ->
             run(new Join(new NodeRow(node, 1, URI.create("http://" + node), "", true, 1, true))));
@@ -72,6 +81,20 @@ final class Client {
   /** Leaves what is due undone. */
   <R> R runAlone(Command<R> command) {
     return catalog.commit(command::apply);
+  }
+
+  /** One step of what is due. */
+  void workOff() {
+    catalog.commit(
+        tx -> {
+          WorkOff.step(tx);
+          return null;
+        });
+  }
+
+  /** With a token that has these prefixes. */
+  Call as(String... prefixes) {
+    return now().by("team", new Prefixes(List.of(prefixes)), Instant.EPOCH);
   }
 
   Call now() {
@@ -126,8 +149,12 @@ final class Client {
   }
 
   StartOrder order(OrderRow.Kind kind, String batch) {
+    return order(now(), kind, batch);
+  }
+
+  StartOrder order(Call call, OrderRow.Kind kind, String batch) {
     return new StartOrder(
-        now(), kind, batch, kind == OrderRow.Kind.DELETE ? null : SuiteChoice.of("s"));
+        call, kind, batch, kind == OrderRow.Kind.DELETE ? null : SuiteChoice.of("s"));
   }
 
   /** Each {@code h} is a failure. */
@@ -159,6 +186,19 @@ final class Client {
 
   void pass(Duration time) {
     LongStream.range(0, time.toMinutes()).forEach(_ -> run(new Tick(60_000)));
+  }
+
+  List<String> alarms() {
+    return catalog.inspect(new ClusterOverview()::read).alarms();
+  }
+
+  /** Writes a row behind the commands' backs. Null deletes it. */
+  void overwrite(Key key, String json) {
+    catalog.commit(
+        tx -> {
+          tx.write(key, json == null ? null : json.getBytes(UTF_8));
+          return null;
+        });
   }
 
   List<String> problems() {

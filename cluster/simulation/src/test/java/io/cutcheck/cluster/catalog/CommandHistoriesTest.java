@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
+import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.AskQuery;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.cluster.Join;
@@ -176,7 +178,7 @@ class CommandHistoriesTest {
     String batch = "b" + random.nextInt(3);
     List<CheckRow> open =
         client.checks().stream().filter(it -> it.hasJob() && it.id().isSuite()).toList();
-    int choice = random.nextInt(20);
+    int choice = random.nextInt(25);
     if (choice < 5 && !open.isEmpty()) {
       CheckRow check = open.get(random.nextInt(open.size()));
       String news = news(random, check.statuses());
@@ -192,8 +194,16 @@ class CommandHistoriesTest {
       case 9 -> new Step(new DeleteRun(client.now(), run), () -> model.delete(run));
       case 10, 11, 12 -> {
         OrderRow.Kind kind = OrderRow.Kind.values()[choice - 10];
-        yield new Step(client.order(kind, batch), () -> model.order(kind, batch));
+        yield new Step(client.order(kind, batch), () -> model.order(kind, batch, _ -> true));
       }
+      case 20, 21, 22 -> {
+        OrderRow.Kind kind = OrderRow.Kind.values()[choice - 20];
+        yield new Step(
+            client.order(client.as(batch, run), kind, batch),
+            () -> model.order(kind, batch, run::equals));
+      }
+      case 23 -> new Step(new AskCheck(client.now(), run, "s"), () -> model.ask(run));
+      case 24 -> new Step(new CancelCheck(client.now(), run, "s"), () -> model.cancel(run));
       default -> {
         String logs = random.nextInt(5) == 0 ? "other" : "logs";
         String into = random.nextInt(5) == 0 ? null : batch;

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.batch.Reject;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -22,6 +23,7 @@ import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LateCallsRuleTest {
@@ -194,5 +196,47 @@ class LateCallsRuleTest {
 
     assertThat(client.run(report)).containsExactly(Publish.Outcome.NOT_NEEDED);
     assertThat(client.checks().getFirst().statuses()).isEqualTo("rr");
+  }
+
+  @Test
+  void aDeletionDoesNotUndoAnyKindOfRequestForACheck() {
+    client.run(client.upload("r", "b"));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+    List<Supplier<Command<?>>> requests =
+        List.of(
+            () -> new AskCheck(client.now(), "r", "s"),
+            () -> new AskQuery(client.now(), "r", "q", 1 << 20),
+            () -> client.order(OrderRow.Kind.CHECK, "b"));
+    for (Supplier<Command<?>> request : requests) {
+      var deleteRun = new DeleteRun(client.now(), "r");
+      StartOrder deleteBatch = client.order(OrderRow.Kind.DELETE, "b");
+      client.run(request.get());
+
+      assertLate(deleteRun);
+      assertLate(deleteBatch);
+    }
+  }
+
+  @Test
+  void aBatchsRequestDoesNotUndoACancellationThatOvertookIt() {
+    client.run(client.upload("r", "logs", "b", null, Map.of()));
+    StartOrder request = client.order(OrderRow.Kind.CHECK, "b");
+    client.run(client.order(OrderRow.Kind.CANCEL, "b"));
+
+    assertLate(request);
+    assertThat(client.run(client.order(OrderRow.Kind.CHECK, "b")).orElseThrow().tally().done())
+        .isOne();
+  }
+
+  @Test
+  void aRequestDoesNotReachALaterRunOfTheSameName() {
+    client.run(client.upload("r", null));
+    var check = new AskCheck(client.now(), "r", "s");
+    var query = new AskQuery(client.now(), "r", "q", 1 << 20);
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(client.upload("r", "other", null, null, Map.of()));
+
+    assertLate(check);
+    assertLate(query);
   }
 }

@@ -70,10 +70,11 @@ class OrdersTest {
   void aCancellationLeavesWhatIsAskedAgainMeanwhile() throws Exception {
     OrderRow order = client.runAlone(client.order(OrderRow.Kind.CANCEL, "b")).orElseThrow();
     client.runAlone(new AskCheck(client.now(), "r240", "s"));
+    client.runAlone(client.upload("r241", "b"));
 
-    assertThat(finished(order).tally().overtaken()).isOne();
+    assertThat(finished(order).tally().overtaken()).isZero();
     assertThat(client.checks().stream().filter(CheckRow::hasJob).map(it -> it.id().run()))
-        .containsExactly("r240");
+        .containsExactly("r240", "r241");
   }
 
   @Test
@@ -111,8 +112,10 @@ class OrdersTest {
         .containsOnly(
             "audit",
             "cluster",
+            "history",
             "node",
             "removal",
+            "stray-members",
             "suite",
             "suite-bytes",
             "suite-name",

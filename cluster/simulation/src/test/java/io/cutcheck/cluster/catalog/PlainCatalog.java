@@ -14,12 +14,14 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the contract and the manual say of calls that come one at a time, in maps. */
@@ -30,6 +32,9 @@ final class PlainCatalog {
     boolean reprieved;
     long minute;
     final SortedMap<String, String> checks = new TreeMap<>();
+
+    /** Pairs of a version and who wants it: a batch, or "" for the run. */
+    final Set<List<String>> wishes = new HashSet<>();
   }
 
   private static final class Member {
@@ -41,6 +46,7 @@ final class PlainCatalog {
   }
 
   private static final class Batch {
+    String name;
     String version;
     boolean deleted;
     long minute;
@@ -69,7 +75,7 @@ final class PlainCatalog {
     run.reprieved = false;
     if (batchName == null) {
       if (checked) {
-        ask(run, "s@v" + edits);
+        ask(run, "s@v" + edits, "");
       }
       return true;
     }
@@ -88,7 +94,7 @@ final class PlainCatalog {
           .forEach(
               version -> {
                 member.run = run;
-                ask(run, version);
+                ask(run, version, batchName);
               });
     }
     member.logs = logs;
@@ -110,6 +116,7 @@ final class PlainCatalog {
 
   private Batch open(String name) {
     Batch batch = batches.computeIfAbsent(name, _ -> new Batch());
+    batch.name = name;
     batch.minute = minute;
     batch.deleted = false;
     return batch;
@@ -122,11 +129,25 @@ final class PlainCatalog {
       if (!member.kept) {
         member.asked.put(version, "");
       }
-      ask(member.run, version);
+      ask(member.run, version, batch.name);
     }
   }
 
-  private void ask(Run run, String version) {
+  void ask(String name) {
+    if (runs.get(name) instanceof Run run) {
+      ask(run, "s@v" + edits, "");
+    }
+  }
+
+  void cancel(String name) {
+    if (runs.get(name) instanceof Run run) {
+      run.wishes.clear();
+      cancel(run, run.checks.keySet(), "");
+    }
+  }
+
+  private void ask(Run run, String version, String asker) {
+    run.wishes.add(List.of(version, asker));
     set(run, version, run.checks.getOrDefault(version, "rr").replace('c', 'r'));
   }
 
@@ -161,7 +182,7 @@ final class PlainCatalog {
     }
   }
 
-  void order(OrderRow.Kind kind, String name) {
+  void order(OrderRow.Kind kind, String name, Predicate<String> isOwn) {
     Batch batch = batches.get(name);
     if (batch == null) {
       return;
@@ -171,10 +192,15 @@ final class PlainCatalog {
     }
     for (var entry : new TreeMap<>(batch.members).entrySet()) {
       Member member = entry.getValue();
-      if (kind == OrderRow.Kind.CHECK) {
+      if (kind == OrderRow.Kind.DELETE && member.run != null) {
+        member.run.wishes.removeIf(wish -> wish.getLast().equals(name));
+      }
+      if (!isOwn.test(entry.getKey())) {
+        batch.members.remove(entry.getKey(), kind == OrderRow.Kind.DELETE ? member : null);
+      } else if (kind == OrderRow.Kind.CHECK) {
         ask(batch, member);
       } else if (kind == OrderRow.Kind.CANCEL) {
-        cancel(member.run, (member.kept ? member.run.checks : member.asked).keySet());
+        cancel(member.run, (member.kept ? member.run.checks : member.asked).keySet(), name);
       } else if (member.run == null || membersOf(member.run).count() > 1) {
         batch.members.remove(entry.getKey());
       } else if (!member.run.pinned) {
@@ -192,9 +218,11 @@ final class PlainCatalog {
     }
   }
 
-  private void cancel(Run run, Set<String> versions) {
-    for (String version : List.copyOf(versions)) {
-      if (run != null && run.checks.containsKey(version)) {
+  private void cancel(Run run, Set<String> versions, String asker) {
+    for (String version : run == null ? List.<String>of() : List.copyOf(versions)) {
+      run.wishes.remove(List.of(version, asker));
+      if (run.checks.containsKey(version)
+          && run.wishes.stream().noneMatch(wish -> wish.getFirst().equals(version))) {
         set(run, version, run.checks.get(version).replace('r', 'c'));
       }
     }
@@ -212,7 +240,7 @@ final class PlainCatalog {
         run.reprieved = true;
         run.minute = minute;
       } else {
-        cancel(run, run.checks.keySet());
+        cancel(entry.getKey());
         batches
             .values()
             .forEach(batch -> batch.members.values().removeIf(it -> it.kept && it.run == run));

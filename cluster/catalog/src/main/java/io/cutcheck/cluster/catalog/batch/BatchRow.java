@@ -62,6 +62,13 @@ public record BatchRow(
     return this;
   }
 
+  /** A batch has one order at a time, and stays the same batch until that has ended. */
+  public void requireNoOrder() {
+    if (order != 0) {
+      throw Refusal.busy("the batch " + name + " is still busy with an earlier call");
+    }
+  }
+
   public BatchRow with(Declaration said) {
     return new BatchRow(
         name, id, created, setAt, clock, changed, said, counts, order, deleting, deleted);

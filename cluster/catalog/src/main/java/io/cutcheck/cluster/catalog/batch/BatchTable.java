@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -54,6 +55,7 @@ public final class BatchTable {
     if (batch == null || batch.deleted()) {
       int kept = batch == null ? 0 : batch.counts().kept();
       if (batch != null) {
+        batch.requireNoOrder();
         erase(tx, batch);
       }
       batch = BatchRow.empty(name, ClusterState.newId(tx), time, 0).plus(0, 0, 0, kept);
@@ -62,17 +64,33 @@ public final class BatchTable {
   }
 
   /**
-   * For an upload that names no batch, of a run that is in these. The run goes with the last of
-   * them, so the upload counts as sent to each: no deletion from before it can begin any more. It
-   * must wait if all are being deleted already.
+   * For a call that adds something to a batch that there is. It must not reach a later batch of the
+   * name that it meant, and no deletion from before it may begin any more.
+   */
+  public static BatchRow touch(Transaction tx, Call call, BatchRow batch) {
+    call.set(tx, Absences.at(tx, BATCHES.key(batch.name())), true, "the batch " + batch.name());
+    return stamp(tx, batch);
+  }
+
+  /** Readers see no change. */
+  private static BatchRow stamp(Transaction tx, BatchRow batch) {
+    BatchRow stamped = batch.sent(tx.position(), batch.clock());
+    BATCHES.put(tx, stamped, batch.name());
+    return stamped;
+  }
+
+  /**
+   * For a call that names no batch, on a run that is in these. The run goes with the last of them,
+   * so the call counts as sent to each: no deletion from before it can begin any more. It must wait
+   * if all are being deleted already.
    */
   public static void keepRun(Transaction tx, List<String> names) {
     List<BatchRow> staying =
         names.stream().map(name -> require(tx, name)).filter(it -> !it.deleting()).toList();
-    if (staying.isEmpty()) {
+    if (staying.isEmpty() && !names.isEmpty()) {
       throw Refusal.busy("the run's batch " + names.getFirst() + " is being deleted");
     }
-    staying.forEach(batch -> put(tx, batch.sent(tx.position(), batch.clock())));
+    staying.forEach(batch -> stamp(tx, batch));
   }
 
   public static BatchRow put(Transaction tx, BatchRow row) {
@@ -111,9 +129,12 @@ public final class BatchTable {
     CostTable.remove(tx, id);
   }
 
-  /** Those that store no run, and were last sent anything before that reading of the clock. */
-  public static Stream<String> expired(Rows rows, long cutoff) {
-    return EMPTY.between(rows, EMPTY.key(), EMPTY.key(cutoff)).map(Table.Entry::value);
+  /**
+   * The keys of those that store no run, and were last sent anything before that reading of the
+   * clock.
+   */
+  public static Stream<Key> expired(Rows rows, long cutoff) {
+    return EMPTY.between(rows, EMPTY.key(), EMPTY.key(cutoff)).map(it -> BATCHES.key(it.value()));
   }
 
   /**

@@ -104,11 +104,15 @@ public final class MemberTable {
     }
     BatchRow batch = BatchTable.require(tx, name);
     MemberRow old = MEMBERS.get(tx, batch.id(), run).orElseThrow();
-    ResultTable.removeAll(tx, batch.id(), run);
-    MEMBERS.delete(tx, batch.id(), run);
-    TagIndex.update(tx, run, indexed(old), Tags.NONE);
+    erase(tx, batch.id(), old);
     BatchTable.put(tx, counting(batch, old, -1));
     Rejections.forgetTwin(tx, batch, run);
+  }
+
+  static void erase(Transaction tx, long batchId, MemberRow member) {
+    ResultTable.removeAll(tx, batchId, member.run());
+    MEMBERS.delete(tx, batchId, member.run());
+    TagIndex.update(tx, member.run(), indexed(member), Tags.NONE);
   }
 
   private static Tags indexed(MemberRow member) {

@@ -33,10 +33,17 @@ public final class ResultTable {
     boolean same =
         ResultRow.of(old).equals(ResultRow.of(check))
             && old.findings().failures().equals(check.findings().failures());
-    CheckId id = check.id();
-    if (!same && RESULTS.has(tx, BatchTable.require(tx, batch).id(), id.name(), id.run())) {
+
+    if (!same && hasAsked(tx, batch, check.id())) {
       ask(tx, batch, check);
     }
+  }
+
+  public static boolean hasAsked(Rows rows, String batch, CheckId check) {
+    return BatchTable.BATCHES
+        .get(rows, batch)
+        .filter(it -> RESULTS.has(rows, it.id(), check.name(), check.run()))
+        .isPresent();
   }
 
   public static void put(

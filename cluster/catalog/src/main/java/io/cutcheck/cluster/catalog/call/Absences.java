@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import java.util.stream.Stream;
 
 /**
  * The blocks at which clients have deleted things, by the keys of their rows. A thing that is there
@@ -45,16 +46,15 @@ public final class Absences {
     return HORIZON.get(rows);
   }
 
-  public static boolean anyBefore(Rows rows, long clock) {
-    return BY_AGE.between(rows, BY_AGE.key(), BY_AGE.key(clock)).findFirst().isPresent();
+  /** The places, in the order of age, of those from before that reading of the cluster's clock. */
+  public static Stream<Key> before(Rows rows, long clock) {
+    return BY_AGE.keysBefore(rows, BY_AGE.key(clock));
   }
 
-  /** Forgets some of those from before that reading of the cluster's clock. */
-  public static void forget(Transaction tx, long clock, int most) {
-    for (var old : BY_AGE.between(tx, BY_AGE.key(), BY_AGE.key(clock)).limit(most).toList()) {
-      HORIZON.set(tx, Math.max(horizon(tx), at(tx, old.value())));
-      ABSENCES.delete(tx, old.value().parts().toArray());
-      tx.write(old.key(), null);
-    }
+  public static void forget(Transaction tx, Key place) {
+    Key thing = tx.get(place, Key.class);
+    HORIZON.set(tx, Math.max(horizon(tx), at(tx, thing)));
+    ABSENCES.delete(tx, thing.parts().toArray());
+    tx.write(place, null);
   }
 }

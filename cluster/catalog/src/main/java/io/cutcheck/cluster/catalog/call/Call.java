@@ -1,7 +1,10 @@
 package io.cutcheck.cluster.catalog.call;
 
 import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.Prefixes;
 import java.time.Instant;
 
 /**
@@ -12,19 +15,25 @@ import java.time.Instant;
  * @param sentBy the latest that it may have known. That is higher only if a node has had to guess
  * @param actor the name of its token, or empty
  * @param epochSeconds the time of day, for people only
+ * @param prefixes those of its token. Null if 3.0 has taken the call
  */
-public record Call(long sentAt, long sentBy, String actor, long epochSeconds) {
+public record Call(long sentAt, long sentBy, String actor, long epochSeconds, Prefixes prefixes) {
   public static Call at(long sentAt) {
     return between(sentAt, sentAt);
   }
 
   public static Call between(long sentAt, long sentBy) {
-    return new Call(sentAt, sentBy, "", 0);
+    return new Call(sentAt, sentBy, "", 0, Prefixes.ANY);
   }
 
-  /** With what the audit trail says of it. */
-  public Call by(String name, Instant time) {
-    return new Call(sentAt, sentBy, name, time.getEpochSecond());
+  /** With who made it, and when. */
+  public Call by(String name, Prefixes own, Instant time) {
+    return new Call(sentAt, sentBy, name, time.getEpochSecond(), own);
+  }
+
+  /** Whether it may change the run or batch of that name. */
+  public boolean mayChange(Rows rows, String name) {
+    return (prefixes == null ? TokenRow.prefixesOf(rows, actor) : prefixes).cover(name);
   }
 
   /**

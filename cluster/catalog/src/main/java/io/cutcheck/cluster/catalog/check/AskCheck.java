@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -22,8 +23,11 @@ public record AskCheck(Call call, String run, String suite) implements Command<O
     if (stored == null || version == null) {
       return Optional.empty();
     }
+    RunTable.touch(tx, call, stored);
+    BatchTable.keepRun(tx, stored.batches());
     Supplier<JobClaim> claim =
         () -> JobClaim.of(new Owners(tx).leastBusy(stored), JobOrigin.BACKGROUND);
-    return Optional.of(CheckTable.ask(tx, call, stored, CheckRow.of(tx, stored, version), claim));
+    return Optional.of(
+        CheckTable.ask(tx, call, Wishes.THE_RUN, stored, CheckRow.of(tx, stored, version), claim));
   }
 }

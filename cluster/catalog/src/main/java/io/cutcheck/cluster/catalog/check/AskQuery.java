@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -15,19 +16,32 @@ import java.util.Optional;
  *
  * @param question a valid suite of one query
  * @param spaceBytes what all stored questions together may take
+ * @param readOnly whether its token may only read, and so must hold up nobody's deletion
  */
-public record AskQuery(Call call, String run, String question, long spaceBytes)
+public record AskQuery(Call call, String run, String question, long spaceBytes, boolean readOnly)
     implements Command<Optional<CheckRow>> {
   public static final int MAX_QUESTION_BYTES = 64 << 10;
 
   private static final int MOST_WAITING_A_NODE = 256;
 
+  public AskQuery(Call call, String run, String question, long spaceBytes) {
+    this(call, run, question, spaceBytes, false);
+  }
+
   @Override
   public Optional<CheckRow> apply(Transaction tx) {
-    return RunTable.RUNS
-        .get(tx, run)
-        .map(
-            stored -> CheckTable.ask(tx, call, stored, check(tx, stored), () -> claim(tx, stored)));
+    return RunTable.RUNS.get(tx, run).map(stored -> ask(tx, stored));
+  }
+
+  private CheckRow ask(Transaction tx, RunRow stored) {
+    CheckRow check = check(tx, stored);
+    if (readOnly || check.isFinal()) {
+      RunTable.requireMeant(tx, call, stored);
+    } else {
+      RunTable.touch(tx, call, stored);
+      BatchTable.keepRun(tx, stored.batches());
+    }
+    return CheckTable.ask(tx, call, Wishes.THE_RUN, stored, check, () -> claim(tx, stored));
   }
 
   private CheckRow check(Rows rows, RunRow stored) {
@@ -37,7 +51,13 @@ public record AskQuery(Call call, String run, String question, long spaceBytes)
             () -> {
               QuerySpace.requireRoom(rows, stored, question, spaceBytes);
               return new CheckRow(
-                  id, question, null, null, Findings.none(1), Setting.initially(false));
+                  id,
+                  question,
+                  null,
+                  null,
+                  Findings.none(1),
+                  Setting.initially(false),
+                  Wishes.NONE);
             });
   }
 

@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Stops what is unfinished of a run's checks. Answers how many such checks there are.
+ * Stops what is unfinished of a run's checks, whoever asked for them. Answers how many such checks
+ * there are.
  *
  * @param name a check's, or a bare one for every version of that suite
  */
@@ -24,7 +25,7 @@ public record CancelCheck(Call call, String run, String name) implements Command
       return 0;
     }
     List<CheckRow> checks = named(tx, stored, name);
-    checks.forEach(check -> CheckTable.cancel(tx, call, stored, check));
+    checks.forEach(check -> CheckTable.cancel(tx, call, Wishes.THE_RUN, stored, check));
     if (new CheckId(stored.id(), run, name).isSuite()) {
       // The call that asks for it may still be on its way.
       call.set(tx, 0, false, "the check");

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -14,7 +13,8 @@ import io.cutcheck.cluster.catalog.suite.SuiteRow;
  * @param claim null if no job is left to do
  * @param report has the verdicts that are final so far. Null if there are none, or if every copy
  *     was lost
- * @param cancellation whether a client last cancelled it or asked for it
+ * @param cancellation whether it was last stopped, or asked for by anybody
+ * @param wishes null if 3.0 wrote the row; see {@link Wishes#of}
  */
 public record CheckRow(
     CheckId id,
@@ -22,7 +22,8 @@ public record CheckRow(
     JobClaim claim,
     FileSlice report,
     Findings findings,
-    Setting<Boolean> cancellation) {
+    Setting<Boolean> cancellation,
+    Wishes wishes) {
   /** The run's check against that version or, if it has none, one that nobody has asked for. */
   public static CheckRow of(Rows rows, RunRow run, SuiteRow suite) {
     return CheckTable.CHECKS
@@ -36,7 +37,8 @@ public record CheckRow(
                   null,
                   null,
                   Findings.none(suite.questions()),
-                  new Setting<>(cancelled > 0, cancelled));
+                  new Setting<>(cancelled > 0, cancelled),
+                  cancelled > 0 ? Wishes.NONE.cancelledBy(Wishes.THE_RUN, cancelled) : Wishes.NONE);
             });
   }
 
@@ -62,12 +64,8 @@ public record CheckRow(
     return !hasJob() && results().allFinal();
   }
 
-  public boolean isCancelledSince(Call call) {
-    return cancellation.value() && call.isBefore(cancellation.at());
-  }
-
   public CheckRow with(JobClaim changed) {
-    return new CheckRow(id, question, changed, report, findings, cancellation);
+    return new CheckRow(id, question, changed, report, findings, cancellation, wishes);
   }
 
   public CheckRow with(Results changed) {
@@ -75,7 +73,7 @@ public record CheckRow(
   }
 
   public CheckRow with(FileSlice stored, Findings found) {
-    return new CheckRow(id, question, claim, stored, found, cancellation);
+    return new CheckRow(id, question, claim, stored, found, cancellation, wishes);
   }
 
   public CheckRow withoutReport() {
@@ -88,6 +86,10 @@ public record CheckRow(
   }
 
   CheckRow with(Setting<Boolean> changed) {
-    return new CheckRow(id, question, claim, report, findings, changed);
+    return new CheckRow(id, question, claim, report, findings, changed, wishes);
+  }
+
+  CheckRow with(Wishes changed) {
+    return new CheckRow(id, question, claim, report, findings, cancellation, changed);
   }
 }

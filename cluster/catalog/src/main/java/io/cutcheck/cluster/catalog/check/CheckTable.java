@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
@@ -80,24 +81,46 @@ public final class CheckTable {
     return check;
   }
 
-  /** Starts the check, resumes what was cancelled, and retries what failed. */
+  /**
+   * Starts the check, resumes what was cancelled, and retries what failed.
+   *
+   * @param asker a batch, or {@link Wishes#THE_RUN}
+   */
   public static CheckRow ask(
-      Transaction tx, Call call, RunRow run, CheckRow old, Supplier<JobClaim> claim) {
-    if (old.isFinal()) {
+      Transaction tx, Call call, String asker, RunRow run, CheckRow old, Supplier<JobClaim> claim) {
+    if (old.isFinal() && old.id().isAdHoc()) {
       return old;
     }
+    Wishes wishes = Wishes.of(tx, run, old);
+    boolean changes = !old.isFinal() && !wishes.wants(asker);
+    long block = call.set(tx, wishes.cancelledAt(asker), changes, "the check " + old.id());
     Results open = old.results().reopened();
     CheckRow check =
         old.with(run.isLost() ? open.failed() : open)
-            .with(old.cancellation().set(tx, call, false, "the check " + old.id()));
-    boolean starts = !run.isLost() && (!old.hasJob() || !open.equals(old.results()));
+            .with(new Setting<>(false, block))
+            .with(wishes.with(asker, new Setting<>(true, block)));
+    boolean starts =
+        !old.isFinal() && !run.isLost() && (!old.hasJob() || !open.equals(old.results()));
     return put(tx, run, starts ? check.with(claim.get()) : check);
   }
 
-  /** Final verdicts and checkpoints stay. */
-  public static void cancel(Transaction tx, Call call, RunRow run, CheckRow old) {
-    if (!old.isFinal()) {
-      put(tx, run, old.cancelled(old.cancellation().set(tx, call, true, "the check " + old.id())));
+  /** The job ends unless another asker still wants it. Final verdicts and checkpoints stay. */
+  public static void cancel(Transaction tx, Call call, String asker, RunRow run, CheckRow old) {
+    if (old.isFinal()) {
+      return;
+    }
+    Wishes wishes = Wishes.of(tx, run, old);
+    long block = call.set(tx, wishes.askedAt(asker), true, "the check " + old.id());
+    CheckRow check = old.with(wishes.cancelledBy(asker, block));
+    put(tx, run, check.wishes().anyWants() ? check : check.cancelled(new Setting<>(true, block)));
+  }
+
+  /** For a run that outlives a batch. Its jobs go on, since only a cancellation stops one. */
+  public static void forget(Transaction tx, RunRow run, String batch) {
+    for (CheckRow check : of(tx, run.id()).filter(it -> it.id().isSuite()).toList()) {
+      if (check.wishes() != null && check.wishes().has(batch)) {
+        CHECKS.put(tx, check.with(check.wishes().without(batch)), run.id(), check.id().name());
+      }
     }
   }
 

@@ -4,10 +4,12 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Deals out the jobs of owners that are not up, the most urgent first. One that no node can take,
@@ -38,40 +40,51 @@ public final class OrphanedJobs {
     }
   }
 
-  public static boolean areDue(Rows rows) {
-    return OWNERS.hasAny(rows);
+  /** Keys that end in the owners whose jobs are to be dealt out. Nobody's come last. */
+  public static Stream<Key> due(Rows rows) {
+    return Stream.concat(OWNERS.after(rows, Owners.NOBODY), OWNERS.scan(rows, Owners.NOBODY))
+        .map(Table.Entry::key);
   }
 
-  /** Goes through at most so many. */
-  public static void dealOut(Transaction tx, int most) {
-    Table.Entry<Key> due =
-        OWNERS
-            .after(tx, Owners.NOBODY)
-            .findFirst()
-            .or(() -> OWNERS.scan(tx).findFirst())
-            .orElseThrow();
-    String owner = due.text(0);
+  /** Goes through at most so many, or until it has read so much. */
+  public static void dealOut(Transaction tx, String owner, int most, long mostBytes) {
     List<CheckTable.Job> jobs =
         NodeRow.isUp(tx, owner)
             ? List.of()
             : CheckTable.JOBS
-                .between(tx, due.value(), CheckTable.JOBS.key(owner).end())
+                .between(tx, OWNERS.get(tx, owner).orElseThrow(), CheckTable.JOBS.key(owner).end())
                 .limit(most)
                 .map(Table.Entry::value)
                 .toList();
     var owners = new Owners(tx);
+    long enough = tx.bytesRead() + mostBytes;
     for (CheckTable.Job job : jobs) {
-      RunRow run = RunTable.find(tx, job.check().run(), job.check().runId()).orElseThrow();
-      String successor = owners.leastBusy(run);
-      if (!successor.equals(owner)) {
-        CheckRow check = CheckTable.get(tx, job.check()).orElseThrow();
-        CheckTable.put(tx, run, check.with(job.claim().movedTo(successor)));
+      if (tx.bytesRead() > enough) {
+        OWNERS.put(tx, job.key(), owner);
+        return;
       }
+      FailedRows.attempt(tx, job.key(), inner -> move(inner, job, owners));
     }
     if (jobs.size() < most) {
       OWNERS.delete(tx, owner);
     } else {
       OWNERS.put(tx, jobs.getLast().key().successor(), owner);
+    }
+  }
+
+  /** A job on which dealing out has failed lies behind the cursor, so its owner begins again. */
+  public static void retry(Transaction tx, Key row) {
+    if (row.startsWith(CheckTable.JOBS.key())) {
+      note(tx, (String) row.parts().get(1));
+    }
+  }
+
+  private static void move(Transaction tx, CheckTable.Job job, Owners owners) {
+    RunRow run = RunTable.find(tx, job.check().run(), job.check().runId()).orElseThrow();
+    String successor = owners.leastBusy(run);
+    if (!successor.equals(job.claim().owner())) {
+      CheckRow check = CheckTable.get(tx, job.check()).orElseThrow();
+      CheckTable.put(tx, run, check.with(job.claim().movedTo(successor)));
     }
   }
 }

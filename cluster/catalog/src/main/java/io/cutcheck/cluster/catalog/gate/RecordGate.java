@@ -25,8 +25,12 @@ public record RecordGate(
     if (row == null || row.id() != batchId) {
       return false;
     }
-    // A late gate was meant for the batch that has been deleted since.
-    call.set(tx, Absences.at(tx, BatchTable.BATCHES.key(batch)), true, "the batch " + batch);
+    if (gate.readOnly()) {
+      // A late gate was meant for the batch that has been deleted since.
+      call.set(tx, Absences.at(tx, BatchTable.BATCHES.key(batch)), true, "the batch " + batch);
+    } else {
+      row = BatchTable.touch(tx, call, row);
+    }
     List<GateRow> earlier = GateTable.of(tx, batchId, suite);
     if (earlier.contains(gate)) {
       return true;

@@ -31,8 +31,7 @@ public record RecordNight(Call call, String suite, Night night)
     if (line.isEmpty()) {
       return null;
     }
-    // It only ever adds, so it undoes no later call.
-    call.set(tx, 0, false, "the night");
+    BatchTable.touch(tx, call, BatchTable.BATCHES.get(tx, night.batch()).orElseThrow());
     IssueTable.join(
         tx,
         suite,

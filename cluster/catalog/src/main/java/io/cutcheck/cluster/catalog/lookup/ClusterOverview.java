@@ -3,17 +3,25 @@ package io.cutcheck.cluster.catalog.lookup;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.Alarms;
+import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What the catalog adds to the nodes' own words about the cluster. */
 public record ClusterOverview() implements Query<ClusterOverview.Figures> {
-  /** How many runs and files are stored, and the checks for which two results have differed. */
+  /**
+   * How many runs and files are stored, the checks for which two results have differed, and the
+   * rows that fail.
+   */
   public record Figures(long runs, long files, List<String> alarms) {}
 
   @Override
   public Figures read(Rows rows) {
-    return new Figures(RunTable.count(rows), FileTable.count(rows), Alarms.all(rows));
+    return new Figures(
+        RunTable.count(rows),
+        FileTable.count(rows),
+        Stream.concat(Alarms.all(rows).stream(), FailedRows.alarms(rows).stream()).toList());
   }
 }

@@ -33,7 +33,8 @@ public record OrderRow(
    * What became of the members so far.
    *
    * @param done checked, found with such a check, or deleted
-   * @param left have only left a deleted batch, since another or a later call has them
+   * @param left have only left a deleted batch, since another has them, or the caller's token may
+   *     not delete them
    * @param overtaken left alone, since a later call has set their checks
    * @param pinned the first of those that stay, and keep a deleted batch in being
    */
@@ -57,6 +58,11 @@ public record OrderRow(
 
   boolean removes() {
     return kind == Kind.DELETE || kind == Kind.EXPIRE;
+  }
+
+  /** Ends it where it stands. */
+  OrderRow overtaken(long clock) {
+    return after(cursor, tally.plus(0, 0, 1), clock);
   }
 
   OrderRow after(String member, Tally sum, Long endedAt) {

@@ -11,13 +11,14 @@ import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Absences;
-import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
+import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -43,27 +44,44 @@ final class OrderStep {
   }
 
   OrderRow take() {
+    if (BatchTable.BATCHES
+        .get(tx, order.batch())
+        .filter(it -> it.order() == order.id())
+        .isEmpty()) {
+      // Its batch has gone, and the name may be another's.
+      return order.overtaken(ClusterState.clock(tx));
+    }
     long id = batch().id();
     List<MemberRow> members = KeptRuns.withMembers(tx, batch(), order.cursor(), Orders.STEP);
     if (order.removes() && !members.isEmpty()) {
       readAhead(id, members);
     }
+    String cursor = order.cursor();
+    long enough = tx.bytesRead() + WorkOff.BYTES_A_STEP;
     for (MemberRow member : members) {
-      RunRow run = RunTable.find(tx, member.run(), member.runId()).orElse(null);
-      if (order.removes()) {
-        remove(member, run);
-      } else if (run != null && order.kind() == OrderRow.Kind.CHECK) {
-        check(run);
-      } else if (run != null) {
-        cancel(id, member, run);
+      if (tx.bytesRead() > enough) {
+        return order.after(cursor, tally, null);
       }
+      take(member, RunTable.find(tx, member.run(), member.runId()).orElse(null));
+      cursor = member.run();
     }
-    String cursor = members.isEmpty() ? order.cursor() : members.getLast().run();
     boolean finished = members.size() < Orders.STEP && (!order.removes() || clearRejections(id));
     if (finished) {
       finish();
     }
     return order.after(cursor, tally, finished ? ClusterState.clock(tx) : null);
+  }
+
+  /** A run that the caller may not change only ever leaves the batch. */
+  private void take(MemberRow member, RunRow run) {
+    boolean isOwn = run != null && order.call().mayChange(tx, run.name());
+    if (order.removes()) {
+      remove(member, run, isOwn && run.batches().size() == 1);
+    } else if (isOwn && order.kind() == OrderRow.Kind.CHECK) {
+      check(member, run);
+    } else if (isOwn) {
+      cancel(member, run);
+    }
   }
 
   /** A few scans cost less than a dozen lookups for each member. */
@@ -85,56 +103,67 @@ final class OrderStep {
     tx.readAhead(rows.with(first), rows.with(last).end(), 2 * Orders.STEP);
   }
 
-  private void check(RunRow run) {
+  private void check(MemberRow member, RunRow run) {
+    Call call = order.call();
     CheckRow check = CheckRow.of(tx, run, SuiteTable.resolve(tx, order.suite()).orElseThrow());
-    if (check.isCancelledSince(order.call())) {
+    if (call.isBefore(Absences.at(tx, RunTable.RUNS.key(run.name())))) {
+      passOver(member);
+    } else if (!check.isFinal()
+        && call.isBefore(Wishes.of(tx, run, check).cancelledAt(order.batch()))) {
       tally = tally.plus(0, 0, 1);
-      return;
+    } else {
+      Supplier<JobClaim> claim = () -> JobClaim.of(owners.leastBusy(run), JobOrigin.BACKGROUND);
+      RunTable.touch(tx, call, run);
+      ResultTable.ask(
+          tx, order.batch(), CheckTable.ask(tx, call, order.batch(), run, check, claim));
+      tally = tally.plus(1, 0, 0);
     }
-    Supplier<JobClaim> claim = () -> JobClaim.of(owners.leastBusy(run), JobOrigin.BACKGROUND);
-    ResultTable.ask(tx, order.batch(), CheckTable.ask(tx, order.call(), run, check, claim));
-    tally = tally.plus(1, 0, 0);
   }
 
-  /** Only what this batch has asked for, and not what has joined it since. */
-  private void cancel(long id, MemberRow member, RunRow run) {
-    boolean isKept = KeptRuns.KEPT.has(tx, order.batch(), run.name());
+  /** Takes back what this batch has asked for, unless it has asked again since. */
+  private void cancel(MemberRow member, RunRow run) {
     List<CheckRow> checks =
         CheckTable.ofSuite(tx, run.id(), SuiteVersion.bareName(order.suite()))
             .filter(check -> isNamed(check.id().name()))
             .filter(
-                check -> isKept || ResultTable.RESULTS.has(tx, id, check.id().name(), run.name()))
+                check ->
+                    KeptRuns.KEPT.has(tx, order.batch(), run.name())
+                        || ResultTable.hasAsked(tx, order.batch(), check.id()))
             .toList();
-    boolean isLater = order.call().isSurelyBefore(member.setAt());
-    for (CheckRow check : isLater ? List.<CheckRow>of() : checks) {
-      Setting<Boolean> last = check.cancellation();
-      if (check.isFinal() || last.value() || !order.call().isBefore(last.at())) {
-        CheckTable.cancel(tx, order.call(), run, check);
+    for (CheckRow check : checks) {
+      if (!check.isFinal()
+          && order.call().isBefore(Wishes.of(tx, run, check).askedAt(order.batch()))) {
+        passOver(member);
       } else {
-        tally = tally.plus(0, 0, 1);
+        CheckTable.cancel(tx, order.call(), order.batch(), run, check);
       }
     }
     tally = tally.plus(checks.isEmpty() ? 0 : 1, 0, 0);
+  }
+
+  /** The order is overtaken, unless the member has surely joined since and so was never meant. */
+  private void passOver(MemberRow member) {
+    tally = tally.plus(0, 0, order.call().isSurelyBefore(member.setAt()) ? 0 : 1);
   }
 
   private boolean isNamed(String version) {
     return version.equals(order.suite()) || SuiteVersion.bareName(version).equals(order.suite());
   }
 
-  private void remove(MemberRow member, RunRow run) {
+  private void remove(MemberRow member, RunRow run, boolean goesWithBatch) {
     if (run == null) {
       MemberTable.remove(tx, order.batch(), member.run());
-    } else if (run.batches().size() == 1 && run.isPinned()) {
+    } else if (goesWithBatch && run.isPinned()) {
+      CheckTable.forget(tx, run, order.batch());
       MemberTable.remove(tx, order.batch(), run.name());
       KeptRuns.put(tx, order.batch(), member);
       tally = tally.plusPinned(run.name());
-    } else if (run.batches().size() == 1) {
+    } else if (goesWithBatch) {
       RunTable.delete(tx, run);
       tally = tally.plus(1, 0, 0);
     } else {
       MemberTable.remove(tx, order.batch(), run.name());
-      List<String> others = run.batches().stream().filter(it -> !it.equals(order.batch())).toList();
-      RunTable.put(tx, run, run.withBatches(others));
+      RunTable.leave(tx, run, order.batch());
       tally = tally.plus(0, 1, 0);
     }
   }

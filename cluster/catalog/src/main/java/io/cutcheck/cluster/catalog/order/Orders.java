@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.order;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -68,14 +69,15 @@ public final class Orders {
     return save(tx, new OrderStep(tx, order).take());
   }
 
-  static boolean anyOpen(Rows rows) {
-    return OPEN.hasAny(rows);
+  /** Their places in the queue. */
+  static Stream<Key> open(Rows rows) {
+    return OPEN.keysBefore(rows, OPEN.key().end());
   }
 
-  static void stepNext(Transaction tx) {
-    Table.Entry<Long> next = OPEN.scan(tx).findFirst().orElseThrow();
-    tx.write(next.key(), null);
-    find(tx, next.value())
+  static void step(Transaction tx, Key place) {
+    long id = tx.get(place, Long.class);
+    tx.write(place, null);
+    find(tx, id)
         .filter(order -> !order.isFinished())
         .ifPresent(order -> save(tx, new OrderStep(tx, order).take()));
   }
@@ -90,12 +92,12 @@ public final class Orders {
     return order;
   }
 
-  static Stream<Table.Entry<Long>> finishedBefore(Rows rows, long clock) {
-    return FINISHED.between(rows, FINISHED.key(), FINISHED.key(clock));
+  static Stream<Key> finishedBefore(Rows rows, long clock) {
+    return FINISHED.keysBefore(rows, FINISHED.key(clock));
   }
 
-  static void forget(Transaction tx, Table.Entry<Long> finished) {
-    ORDERS.delete(tx, finished.value());
-    tx.write(finished.key(), null);
+  static void forget(Transaction tx, Key finished) {
+    ORDERS.delete(tx, tx.get(finished, Long.class));
+    tx.write(finished, null);
   }
 }

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.catalog.order;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Key;
-import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
@@ -12,6 +11,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -47,28 +47,35 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
     if (row == null || !deletes && name == null) {
       return Optional.empty();
     }
-    if (row.order() != 0 && !supersede(tx, Orders.find(tx, row.order()).orElseThrow(), name)) {
-      return Orders.find(tx, row.order());
+    OrderRow open = Orders.find(tx, row.order()).orElse(null);
+    if (open != null && isCoveredBy(open, name)) {
+      return Optional.of(open);
     }
-    if (version != null) {
-      BatchTable.bind(tx, batch, version, suite.altered());
-    } else if (deletes) {
+    if (deletes) {
+      Optional.ofNullable(open)
+          .ifPresent(it -> Orders.save(tx, it.overtaken(ClusterState.clock(tx))));
       AuditTrail.note(tx, call, "delete batch", batch);
+    } else if (version == null) {
+      row.requireNoOrder();
+      // The call that asks for it may still be on its way.
+      Absences.note(tx, key.with(name));
+    } else {
+      row.requireNoOrder();
+      long cancelled =
+          Math.max(
+              Absences.at(tx, key.with(name)),
+              Absences.at(tx, key.with(SuiteVersion.bareName(name))));
+      call.set(tx, cancelled, true, "the check of the batch " + batch);
+      BatchTable.touch(tx, call, row);
+      BatchTable.bind(tx, batch, version, suite.altered());
     }
     return Optional.of(Orders.start(tx, kind, call, batch, name));
   }
 
-  /** A batch has one order at a time. False if that one does all that this one would. */
-  private boolean supersede(Transaction tx, OrderRow open, String name) {
+  /** Whether that order does all that this one would. */
+  private boolean isCoveredBy(OrderRow open, String name) {
     boolean repeats =
         open.kind() == kind && call.equals(open.call()) && Objects.equals(open.suite(), name);
-    if (repeats || open.removes() && kind == OrderRow.Kind.DELETE) {
-      return false;
-    }
-    if (kind != OrderRow.Kind.DELETE) {
-      throw Refusal.busy("the batch " + batch + " is still busy with an earlier call");
-    }
-    Orders.save(tx, open.after(open.cursor(), open.tally().plus(0, 0, 1), ClusterState.clock(tx)));
-    return true;
+    return repeats || open.removes() && kind == OrderRow.Kind.DELETE;
   }
 }

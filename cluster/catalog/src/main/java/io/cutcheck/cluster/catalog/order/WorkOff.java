@@ -1,59 +1,83 @@
 package io.cutcheck.cluster.catalog.order;
 
-import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.StrayMembers;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
 import io.cutcheck.cluster.catalog.run.RunExpiry;
 import java.time.Duration;
-import java.util.Optional;
+import java.util.List;
 
 /**
  * One bounded step of each kind of work that no client waits to issue: dealing out jobs, orders and
  * expiry. The leader adds it to a block whenever it {@link #isDue}.
  */
-public record WorkOff() implements Command<Void> {
+public final class WorkOff {
+  /** A step ends with the row at which it has read so much. */
+  static final long BYTES_A_STEP = 4 << 20;
+
   /** For so long, at least, a call may be on its way, or wait for its order. */
   private static final long PATIENCE_MILLIS = Duration.ofHours(1).toMillis();
 
   /** The clock is read at its last tick, so an age may be that much less than it seems. */
   private static final long TICK_MILLIS = 5_000;
 
+  private static final List<Chore> CHORES =
+      List.of(
+          new Chore(
+              "failed rows",
+              FailedRows::toForget,
+              Orders.STEP,
+              (tx, fault) -> OrphanedJobs.retry(tx, FailedRows.forget(tx, fault))),
+          new Chore(
+              "stray members", StrayMembers::due, 1, (tx, _) -> StrayMembers.step(tx, Orders.STEP)),
+          new Chore(
+              "jobs without an owner",
+              OrphanedJobs::due,
+              1,
+              (tx, owner) -> OrphanedJobs.dealOut(tx, owner.lastText(), Orders.STEP, BYTES_A_STEP)),
+          new Chore("orders", Orders::open, 1, Orders::step),
+          new Chore(
+              "old runs",
+              rows -> RunExpiry.due(rows, cutoff(rows)),
+              Orders.STEP,
+              (tx, run) -> RunExpiry.expire(tx, run.lastText())),
+          new Chore(
+              "passed runs",
+              rows -> PassedRunExpiry.due(rows, passedCutoff(rows)),
+              Orders.STEP,
+              PassedRunExpiry::look),
+          new Chore(
+              "old batches",
+              rows -> BatchTable.expired(rows, cutoff(rows)),
+              1,
+              (tx, batch) ->
+                  Orders.start(tx, OrderRow.Kind.EXPIRE, Call.at(0), batch.lastText(), null)),
+          new Chore(
+              "old absences",
+              rows -> Absences.before(rows, absencesCutoff(rows)),
+              Orders.STEP,
+              Absences::forget),
+          new Chore(
+              "old orders",
+              rows -> Orders.finishedBefore(rows, longAgo(rows)),
+              Orders.STEP,
+              Orders::forget));
+
+  private WorkOff() {}
+
   public static boolean isDue(Rows rows) {
-    return OrphanedJobs.areDue(rows)
-        || Orders.anyOpen(rows)
-        || RunExpiry.due(rows, cutoff(rows)).findAny().isPresent()
-        || passedCutoff(rows).filter(cutoff -> PassedRunExpiry.isDue(rows, cutoff)).isPresent()
-        || BatchTable.expired(rows, cutoff(rows)).findAny().isPresent()
-        || Absences.anyBefore(rows, absencesCutoff(rows))
-        || Orders.finishedBefore(rows, longAgo(rows)).findAny().isPresent();
+    return CHORES.stream().anyMatch(chore -> chore.isDue(rows));
   }
 
-  @Override
-  public Void apply(Transaction tx) {
-    if (OrphanedJobs.areDue(tx)) {
-      OrphanedJobs.dealOut(tx, Orders.STEP);
-    }
-    if (Orders.anyOpen(tx)) {
-      Orders.stepNext(tx);
-    }
-    for (String run : RunExpiry.due(tx, cutoff(tx)).limit(Orders.STEP).toList()) {
-      RunExpiry.expire(tx, run);
-    }
-    passedCutoff(tx).ifPresent(cutoff -> PassedRunExpiry.step(tx, cutoff, Orders.STEP));
-    BatchTable.expired(tx, cutoff(tx))
-        .findFirst()
-        .ifPresent(batch -> Orders.start(tx, OrderRow.Kind.EXPIRE, Call.at(0), batch, null));
-    Absences.forget(tx, absencesCutoff(tx), Orders.STEP);
-    for (var order : Orders.finishedBefore(tx, longAgo(tx)).limit(Orders.STEP).toList()) {
-      Orders.forget(tx, order);
-    }
-    return null;
+  public static void step(Transaction tx) {
+    CHORES.forEach(chore -> chore.step(tx));
   }
 
   private static long cutoff(Rows rows) {
@@ -62,14 +86,17 @@ public record WorkOff() implements Command<Void> {
         .orElse(Long.MIN_VALUE);
   }
 
-  private static Optional<Long> passedCutoff(Rows rows) {
+  private static long passedCutoff(Rows rows) {
     return ClusterState.passedRetention(rows)
-        .map(keep -> ClusterState.clock(rows) - keep.toMillis() - TICK_MILLIS);
+        .map(keep -> ClusterState.clock(rows) - keep.toMillis() - TICK_MILLIS)
+        .orElse(Long.MIN_VALUE);
   }
 
   /** An open order still applies its call, which must not grow too old meanwhile. */
   private static long absencesCutoff(Rows rows) {
-    return Orders.anyOpen(rows) ? Long.MIN_VALUE : Math.min(cutoff(rows), longAgo(rows));
+    return FailedRows.passOver(rows, Orders.open(rows)).findAny().isPresent()
+        ? Long.MIN_VALUE
+        : Math.min(cutoff(rows), longAgo(rows));
   }
 
   private static long longAgo(Rows rows) {

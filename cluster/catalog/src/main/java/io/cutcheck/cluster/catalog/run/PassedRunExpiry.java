@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Lets the runs that have passed expire sooner than the others. A cursor moves along the index of
@@ -22,24 +23,17 @@ public final class PassedRunExpiry {
   private PassedRunExpiry() {}
 
   /** The cutoff is a reading of the cluster's clock. */
-  public static boolean isDue(Rows rows, long cutoff) {
-    return !next(rows, cutoff, 1).isEmpty();
+  public static Stream<Key> due(Rows rows, long cutoff) {
+    Key from = CURSOR.get(rows, "").orElse(RunTable.BY_AGE.key());
+    return rows.stream(from, RunTable.BY_AGE.key(cutoff)).map(Row::key);
   }
 
-  /** Looks at so many runs. */
-  public static void step(Transaction tx, long cutoff, int runs) {
-    for (Row row : next(tx, cutoff, runs)) {
-      String name = (String) row.key().parts().getLast();
-      if (hasPassed(tx, RunTable.RUNS.get(tx, name).orElseThrow())) {
-        RunExpiry.expire(tx, name);
-      }
-      CURSOR.put(tx, row.key().successor(), "");
+  /** Looks at one that is due. */
+  public static void look(Transaction tx, Key place) {
+    if (hasPassed(tx, RunTable.RUNS.get(tx, place.lastText()).orElseThrow())) {
+      RunExpiry.expire(tx, place.lastText());
     }
-  }
-
-  private static List<Row> next(Rows rows, long cutoff, int limit) {
-    return rows.scan(
-        CURSOR.get(rows, "").orElse(RunTable.BY_AGE.key()), RunTable.BY_AGE.key(cutoff), limit);
+    CURSOR.put(tx, place.successor(), "");
   }
 
   private static boolean hasPassed(Rows rows, RunRow run) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.run;
 
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
@@ -13,11 +14,9 @@ import java.util.stream.Stream;
 public final class RunExpiry {
   private RunExpiry() {}
 
-  /** The names of the unpinned runs from before that reading of the cluster's clock. */
-  public static Stream<String> due(Rows rows, long cutoff) {
-    return RunTable.BY_AGE
-        .between(rows, RunTable.BY_AGE.key(), RunTable.BY_AGE.key(cutoff))
-        .map(entry -> entry.text(1));
+  /** Keys that end in the names of the unpinned runs from before that reading of the clock. */
+  public static Stream<Key> due(Rows rows, long cutoff) {
+    return RunTable.BY_AGE.keysBefore(rows, RunTable.BY_AGE.key(cutoff));
   }
 
   /** One with an unfinished check gets as long again. */

@@ -10,7 +10,7 @@ import java.util.List;
  * @param logs null while they are lost
  * @param uploaded the time of day, for people only
  * @param nonce that of the upload which made it
- * @param setAt the block of its last upload
+ * @param setAt the block of its last upload, or of the last request for a check of it
  * @param clock the cluster's, from which its age counts
  * @param reprieved whether that was moved once, for an unfinished check
  * @param tags the last value that any upload gave each. A batch has its own
@@ -62,6 +62,11 @@ public record RunRow(
 
   RunRow uploadedAgain(long block, long now, Tags all) {
     return new RunRow(name, id, logs, facts, uploaded, nonce, block, now, false, pin, all, batches);
+  }
+
+  RunRow touchedAt(long block) {
+    return new RunRow(
+        name, id, logs, facts, uploaded, nonce, block, clock, reprieved, pin, tags, batches);
   }
 
   RunRow reprievedAt(long now) {

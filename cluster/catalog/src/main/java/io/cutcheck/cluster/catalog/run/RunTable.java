@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -56,6 +57,23 @@ public final class RunTable {
     TagIndex.update(tx, run.name(), old == null ? Tags.NONE : old.tags(), run.tags());
     FileTable.use(tx, use(run), old == null ? null : old.logs(), run.logs());
     return run;
+  }
+
+  /** Refuses a call that was meant for an earlier run of this name. */
+  public static void requireMeant(Transaction tx, Call call, RunRow run) {
+    call.set(tx, Absences.at(tx, RUNS.key(run.name())), true, "the run " + run.name());
+  }
+
+  /** The same for one that adds something: no deletion from before it may succeed any more. */
+  public static void touch(Transaction tx, Call call, RunRow run) {
+    requireMeant(tx, call, run);
+    RUNS.put(tx, run.touchedAt(tx.position()), run.name());
+  }
+
+  /** For a run whose member there has gone. */
+  public static void leave(Transaction tx, RunRow run, String batch) {
+    CheckTable.forget(tx, run, batch);
+    put(tx, run, run.withBatches(run.batches().stream().filter(it -> !it.equals(batch)).toList()));
   }
 
   /** Deletes the run for a client, so that it leaves no trace in its batches. */

@@ -14,12 +14,14 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
+import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -88,7 +90,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
 
     if (upload.batch() != null) {
       join(tx, upload, run, suite, old);
-    } else if (!run.batches().isEmpty()) {
+    } else {
       BatchTable.keepRun(tx, run.batches());
     }
     if (old != null && old.isLost()) {
@@ -165,11 +167,11 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
                 ? JobClaim.of(owner, JobOrigin.UPLOAD).withAttempts(begins ? 1 : 0, null)
                 : JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND);
     CheckRow check = CheckRow.of(tx, run, suite);
-    Setting<Boolean> cancellation = check.cancellation();
-    if (!cancellation.value() || !upload.call().isSurelyBefore(cancellation.at())) {
-      check = CheckTable.ask(tx, upload.call(), run, check, claim);
+    String asker = Objects.requireNonNullElse(upload.batch(), Wishes.THE_RUN);
+    if (!upload.call().isSurelyBefore(Wishes.of(tx, run, check).cancelledAt(asker))) {
+      check = CheckTable.ask(tx, upload.call(), asker, run, check, claim);
     } else if (!CheckTable.CHECKS.has(tx, run.id(), suite.version())) {
-      check = CheckTable.put(tx, run, check.cancelled(cancellation));
+      check = CheckTable.put(tx, run, check.cancelled(check.cancellation()));
     }
     if (upload.batch() != null) {
 

@@ -1,0 +1,84 @@
+package io.cutcheck.cluster.catalog.check;
+
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Who has asked for one check, and who has taken that back. An asker is a batch, or the run itself
+ * for the calls that name none. Its job runs while any of them wants it.
+ *
+ * @param byAsker whether each wants it
+ */
+public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
+  /** The asker of a call that names no batch. No batch has this name. */
+  public static final String THE_RUN = "";
+
+  static final Wishes NONE = new Wishes(new TreeMap<>());
+
+  /** The check's own or, since 3.0 stored none, those that its batches' results tell of. */
+  public static Wishes of(Rows rows, RunRow run, CheckRow check) {
+    if (check.wishes() != null) {
+      return check.wishes();
+    }
+    Setting<Boolean> last = check.cancellation();
+    var wish = new Setting<>(!last.value(), last.at());
+    var all = new TreeMap<String, Setting<Boolean>>();
+    run.batches().stream()
+        .filter(batch -> wish.value() && ResultTable.hasAsked(rows, batch, check.id()))
+        .forEach(batch -> all.put(batch, wish));
+    return all.isEmpty() ? NONE.with(THE_RUN, wish) : new Wishes(all);
+  }
+
+  boolean has(String asker) {
+    return byAsker.containsKey(asker);
+  }
+
+  boolean wants(String asker) {
+    return has(asker) && byAsker.get(asker).value();
+  }
+
+  /** The block of the last request that its cancellation would undo, or zero. */
+  public long askedAt(String asker) {
+    return THE_RUN.equals(asker)
+        ? byAsker.keySet().stream().mapToLong(any -> saidAt(any, true)).max().orElse(0)
+        : saidAt(asker, true);
+  }
+
+  /** The block of the last cancellation that its request would undo, or zero. */
+  public long cancelledAt(String asker) {
+    return Math.max(saidAt(asker, false), saidAt(THE_RUN, false));
+  }
+
+  private long saidAt(String asker, boolean wanted) {
+    Setting<Boolean> wish = byAsker.get(asker);
+    return wish != null && wish.value() == wanted ? wish.at() : 0;
+  }
+
+  boolean anyWants() {
+    return byAsker.values().stream().anyMatch(Setting::value);
+  }
+
+  Wishes with(String asker, Setting<Boolean> wish) {
+    var all = new TreeMap<>(byAsker);
+    all.put(asker, wish);
+    return new Wishes(all);
+  }
+
+  /** A batch takes back only its own request. A call on the run names the job, so it ends all. */
+  Wishes cancelledBy(String asker, long block) {
+    var all = new TreeMap<>(byAsker);
+    all.values().removeIf(wish -> wish.value() && THE_RUN.equals(asker));
+    all.put(asker, new Setting<>(false, block));
+    return new Wishes(all);
+  }
+
+  Wishes without(String asker) {
+    var all = new TreeMap<>(byAsker);
+    all.remove(asker);
+    return new Wishes(all);
+  }
+}

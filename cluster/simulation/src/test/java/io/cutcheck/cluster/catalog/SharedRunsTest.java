@@ -1,0 +1,112 @@
+package io.cutcheck.cluster.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.check.CancelCheck;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.Prefixes;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a call on one batch does to runs that others have asked about, or own. */
+class SharedRunsTest {
+  private final Client client = new Client();
+
+  private void cancel(String batch) {
+    client.run(client.order(OrderRow.Kind.CANCEL, batch));
+  }
+
+  private String statuses() {
+    return client.checks().getFirst().statuses();
+  }
+
+  @Test
+  void aJobRunsUntilEveryBatchThatAskedHasCancelled() {
+    client.run(client.upload("r", "night"));
+    client.run(client.upload("r", "pull"));
+
+    cancel("pull");
+    assertThat(statuses()).isEqualTo("rr");
+    cancel("night");
+    assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void aBatchDoesNotCancelWhatTheRunItselfWasAsked() {
+    client.run(client.upload("r", "b"));
+    client.run(new AskCheck(client.now(), "r", "s"));
+
+    cancel("b");
+    assertThat(statuses()).isEqualTo("rr");
+    client.run(new CancelCheck(client.now(), "r", "s"));
+    assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void anUploadThatAnotherBatchsCancellationOvertakesIsChecked() {
+    client.run(client.upload("r", "pull"));
+    Upload slow = client.upload("r", "night");
+    cancel("pull");
+
+    assertThat(client.send(slow)).isEqualTo(UploadOutcome.Kind.SAME);
+    assertThat(statuses()).isEqualTo("rr");
+  }
+
+  @Test
+  void aCheckThatVersion3WroteIsWantedByEveryBatchThatFollowsIt() {
+    client.run(client.upload("r", "night"));
+    client.run(client.upload("r", "pull"));
+    CheckRow check = client.checks().getFirst();
+    ObjectNode json = CatalogCodec.MAPPER.valueToTree(check);
+    client.overwrite(CheckTable.key(check.id()), json.without("wishes").toString());
+
+    cancel("pull");
+    assertThat(statuses()).isEqualTo("rr");
+    cancel("night");
+    assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void aTeamsOrdersNeitherAskNorCancelNorDeleteAnotherTeamsRun() {
+    client.run(client.upload("ads-asked", "pay-1"));
+    client.run(client.upload("ads-unasked", "logs", "pay-1", null, Map.of()));
+    client.run(client.upload("pay-run", "pay-1"));
+
+    for (var kind : List.of(OrderRow.Kind.CHECK, OrderRow.Kind.CANCEL, OrderRow.Kind.DELETE)) {
+      client.run(client.order(client.as("pay-"), kind, "pay-1"));
+    }
+
+    assertThat(client.checks())
+        .map(it -> it.id().run() + " " + it.statuses())
+        .containsExactly("ads-asked rr");
+    assertThat(client.stored("ads-unasked").orElseThrow().batches()).isEmpty();
+    assertThat(client.stored("pay-run")).isEmpty();
+    assertThat(client.problems()).isEmpty();
+  }
+
+  @Test
+  void norDoThoseThatANodeOfVersion3HasTaken() {
+    var token = new TokenRow("pay-ci", "hash", "write", new Prefixes(List.of("pay-")));
+    client.run(new TokenRow.Create(client.now(), token));
+    client.run(client.upload("ads-run", "pay-1"));
+    client.run(client.upload("pay-run", "pay-1"));
+    long now = client.catalog.position();
+    Call call =
+        CatalogCodec.MAPPER.convertValue(
+            Map.of("sentAt", now, "sentBy", now, "actor", "pay-ci", "epochSeconds", 0), Call.class);
+
+    client.run(client.order(call, OrderRow.Kind.DELETE, "pay-1"));
+
+    assertThat(client.stored("ads-run")).isPresent();
+    assertThat(client.stored("pay-run")).isEmpty();
+  }
+}
