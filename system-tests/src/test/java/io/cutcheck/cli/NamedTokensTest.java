@@ -20,6 +20,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -199,6 +200,43 @@ class NamedTokensTest {
       assertThat(read(digest, token).get(field)).isEqualTo(whole.get(field));
     }
     assertThat(ours.submit("1", "").exit()).isOne();
+  }
+
+  @Test
+  void noRouteNamesOrChangesWhatOthersHaveAddedToATeamsRunAndBatch() throws Exception {
+    String token = create("mixed-ci", "--role=write", "--prefix=mixed");
+    Path wide = cluster.credentials().tokenFile(Role.WRITE);
+    Team mixed = team("mixed", wide);
+    Team secret = team("secret", wide);
+    Path own = mixed.runs("x").getFirst();
+    Path foreign = secret.runs("x").getFirst();
+    String issue = Team.issueOf(mixed.night("1", "", own, foreign));
+    secret.submit("shared", "", own);
+    secret.command("submit", "--wait", "--batch=mixed-1", "--suite", secret.suite());
+    String reader = cluster.credentials().token(Role.READ);
+
+    // Deletions come last.
+    List<String> order = List.of("GET", "POST", "PUT", "DELETE");
+    for (Route route :
+        routes().stream().sorted(Comparator.comparing(it -> order.indexOf(it.method))).toList()) {
+      String path =
+          route
+              .path
+              .replace("{run}", own.getFileName().toString())
+              .replace("{batch}", "mixed-1")
+              .replace("{suite}", "mixed")
+              .replace("{issue}", issue)
+              .replaceAll("\\{\\w+}", "x");
+      assertThat(send(0, route.method, path + "?details=true", token, "").text())
+          .as("%s", route)
+          .doesNotContain("secret");
+    }
+
+    assertThat(
+            team("mixed", folder.resolve("mixed-ci")).command("delete", "batch", "mixed-1").exit())
+        .isZero();
+    assertThat(read("/v1/runs/" + foreign.getFileName(), reader).get("checks")).hasSize(2);
+    assertThat(read("/v1/runs/" + foreign.getFileName(), reader).get("batches")).isEmpty();
   }
 
   @Test

@@ -122,6 +122,28 @@ class WebhooksTest {
   }
 
   @Test
+  void norAnotherSuitesName() throws Exception {
+    Team team = team("wary");
+    add(team, "wary", "--prefix=wary");
+    add(team, "wary-chat", "--prefix=wary", "--format=slack");
+
+    team.command(
+        "submit",
+        team.runs("x").getFirst(),
+        "--suite",
+        team("secret").suite(),
+        "--batch=wary-1",
+        "--wait",
+        "--fail-on-new");
+
+    for (String hook : List.of("wary", "wary-chat")) {
+      Eventually.holds("the issue and the end", () -> taken(hook).size() >= 2);
+      assertThat(taken(hook))
+          .allSatisfy(it -> assertThat(it.body).contains("wary-1").doesNotContain("secret"));
+    }
+  }
+
+  @Test
   void aBatchEndsOnlyWithItsDeclaredSize() throws Exception {
     Team team = team("sized");
     add(team, "ends", "--prefix=sized");

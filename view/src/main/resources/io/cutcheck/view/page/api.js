@@ -28,21 +28,24 @@ export const setToken = (token) => sessionStorage.setItem('token', token.replace
 
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
-const positionNow = async (signal) => (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
+export const positionNow = async (signal) => (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
 
-/** The response. A refusal is thrown as an Error with the problem document's keys. */
-export async function request(method, url, { body, signal } = {}) {
+/**
+ * The response. A refusal is thrown as an Error with the problem document's keys. A write that answers what a screen
+ * shows gives the position at which that was read, as `shownAt`, and so undoes nothing that its user has not seen.
+ */
+export async function request(method, url, { body, signal, shownAt } = {}) {
   const token = sessionStorage.getItem('token');
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   // Once for all attempts: neither the network nor a repetition may undo a later click.
-  if (method !== 'GET') headers['Cutcheck-Sent-At'] = await positionNow(signal);
+  if (method !== 'GET') headers['Cutcheck-Sent-At'] = shownAt ?? (await positionNow(signal));
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(url.slice(1), { method, body, headers, signal }).catch((error) => {
       throw signal?.aborted ? error : new Error(`The node does not answer${method === 'GET' ? '' : ', so this may or may not have been done'}.`);
     });
     if (response.ok) return response;
     const problem = await response.json().catch(() => ({}));
-    if (response.status !== 503 || attempt > RETRIES) {
+    if (response.status !== 503 || attempt > RETRIES || problem.detail?.startsWith('a later call')) {
       throw Object.assign(new Error(problem.detail ?? `The node, or a proxy before it, answered with HTTP ${response.status}.`),
         problem, { status: response.status });
     }

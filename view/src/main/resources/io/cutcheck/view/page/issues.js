@@ -1,5 +1,5 @@
 // A suite's issues: as cards on a batch, as a list over all nights, and one alone, to mute or merge.
-import { load, poll, request, saved } from 'page/api.js';
+import { load, poll, positionNow, request, saved } from 'page/api.js';
 import { button, errorNote, html, inBatch, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
 import { badge } from 'page/status.js';
 
@@ -101,9 +101,13 @@ function originTables({ last_good: good, first_bad: bad, latest, runs }) {
 export async function issueScreen({ show, signal }, suite, id) {
   const [body, refusal] = [html('div'), html('div')];
 
+  let shownAt;
+
   async function draw() {
+    const position = await positionNow(signal);
     const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
     const origin = await load(`${path('v1', 'suites', suite, 'issues', id, 'origin')}?limit=${MOST_RUNS}`, { signal }).then(originTables, errorNote);
+    shownAt = position;
     refill(body, html('h1', `Issue ${issue.id}`), html('h2', 'As of the latest batch'), issueCard(issue, suite),
       triageForm(issue, change), refill(refusal),
       issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
@@ -114,8 +118,11 @@ export async function issueScreen({ show, signal }, suite, id) {
   }
 
   function change(method, which, action, said) {
-    return request(method, path('v1', 'suites', suite, 'issues', which, action), { body: said && JSON.stringify(said) })
-      .then(draw).catch((error) => refill(refusal, errorNote(error)));
+    return request(method, path('v1', 'suites', suite, 'issues', which, action), { body: said && JSON.stringify(said), shownAt })
+      .then(draw, async (error) => {
+        if (error.status === 503) await draw();
+        throw error;
+      }).catch((error) => refill(refusal, errorNote(error)));
   }
 
   await draw();

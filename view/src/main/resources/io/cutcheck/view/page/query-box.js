@@ -27,8 +27,10 @@ async function askBatch(batch, { query, skew }) {
   const body = `[query]\nquery = ${JSON.stringify(query)}\n${skew ? `skew = ${skew}\n` : ''}`;
   const hash = new TextEncoder().encode(body).reduce(
     (sum, byte) => BigInt.asUintN(64, (sum ^ BigInt(byte)) * 0x100000001b3n), 0xcbf29ce484222325n);
-  const drafts = path('v1', 'suites', `asked-${hash.toString(36)}`, 'drafts');
-  const stored = await (await request('POST', drafts, { body })).json();
+  const name = `asked-${hash.toString(36)}`;
+  const store = async (suite) => (await request('POST', path('v1', 'suites', suite, 'drafts'), { body })).json();
+  // A token with prefixes needs a name that begins as its batch's does.
+  const stored = await store(name).catch((error) => (error.status === 403 ? store(`${batch.slice(0, 88)}.${name}`) : Promise.reject(error)));
   const { suite } = await (await request('PUT', path('v1', 'batches', batch, 'checks', stored.suite))).json();
   return link('batches', batch, 'checks', suite);
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.hooks;
 
-import io.cutcheck.cluster.catalog.team.HookEvent;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.team.HookRow;
 import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.common.Sha256;
@@ -29,8 +29,9 @@ final class WebhookClient implements AutoCloseable {
   /** Why the receiver has not taken it, if it has not. That never quotes the URL. */
   Optional<String> post(HookRow hook, Outbox.Delivery delivery, Instant now)
       throws InterruptedException {
+    JsonNode data = new ForeignNames(hook.prefixes()).hiddenInEvent(delivery.event().data());
     String body =
-        "slack".equals(hook.format()) ? forSlack(delivery.event()) : plain(delivery.event(), hook);
+        "slack".equals(hook.format()) ? forSlack(data) : plain(delivery.event().type(), data);
     // Ids can come again in a cluster that is restored from a backup, but then not with the same
     // body.
     String id =
@@ -59,27 +60,17 @@ final class WebhookClient implements AutoCloseable {
     }
   }
 
-  private static String plain(HookEvent event, HookRow hook) {
-    return HttpJson.MAPPER
-        .createObjectNode()
-        .put("type", event.type())
-        .putPOJO("data", new ForeignNames(hook.prefixes()).hiddenIn(event.data()))
-        .toString();
+  private static String plain(String type, JsonNode data) {
+    return HttpJson.MAPPER.createObjectNode().put("type", type).set("data", data).toString();
   }
 
   /**
    * Slack reads three characters as markup, with which a question's name could mention everybody.
    */
-  private static String forSlack(HookEvent event) {
+  private static String forSlack(JsonNode data) {
     String text =
-        event
-            .data()
-            .get("text")
-            .asText()
-            .replace("&", "&amp;")
-            .replace("<", "&lt;")
-            .replace(">", "&gt;");
-    String link = event.data().get("link").asText();
+        data.get("text").asText().replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    String link = data.get("link").asText();
     return HttpJson.MAPPER
         .createObjectNode()
         .put("text", text + "\n" + link)

@@ -12,14 +12,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Hides the names of runs and batches that a token or a hook may not know. Anybody's runs may be in
- * its batch, and anybody's batches in its line. Only names change, so no count or verdict can.
+ * Hides the names of runs, batches and suites that a token or a hook may not know. Anybody's runs
+ * may be in its batch, anybody's batches in its line, and anybody's suites asked of either. Only
+ * names change, so no count or verdict can.
  */
 public record ForeignNames(Prefixes own) {
   /** The fields whose texts are such names, alone or in lists. */
   private static final Set<String> FIELDS =
       Set.of(
           "batch",
+          "suite",
           "since",
           "first_seen",
           "last_seen",
@@ -32,6 +34,9 @@ public record ForeignNames(Prefixes own) {
           "unchecked",
           "set_aside",
           "partly_confirmed_runs");
+
+  /** The lists that only lead on to other calls. What those would refuse is left out. */
+  private static final Set<String> LINKS = Set.of("batches", "suites", "checks");
 
   /** What stands among runs, and is nobody's name. */
   private static final Pattern NAMELESS = Pattern.compile("logs\\+.*|forced\\+rebuild");
@@ -50,6 +55,20 @@ public record ForeignNames(Prefixes own) {
         : HttpJson.MAPPER.convertValue(hiddenIn((Object) digest), BatchDigest.class);
   }
 
+  /** A hook's event, whose text and link may name its suites too. */
+  public JsonNode hiddenInEvent(JsonNode data) {
+    ObjectNode shown = data.deepCopy();
+    for (String suite : data.findValuesAsText("suite")) {
+      if (!own.cover(suite)) {
+        String named = "(?<= of |; )" + Pattern.quote(suite) + "(?= is |: )";
+        shown.put("text", shown.path("text").asText().replaceAll(named, Issue.HIDDEN));
+        String batchPage = "/#/batches/" + data.path("batch").asText();
+        shown.put("link", shown.path("link").asText().replaceFirst("/#/suites/.*", batchPage));
+      }
+    }
+    return hide(shown, false);
+  }
+
   private JsonNode hide(JsonNode node, boolean isName) {
     if (node.isTextual()) {
       String text = node.asText();
@@ -63,7 +82,10 @@ public record ForeignNames(Prefixes own) {
       }
     }
     for (var field : node.properties()) {
-      if (!"tags".equals(field.getKey())) {
+      if (LINKS.contains(field.getKey()) && field.getValue() instanceof ArrayNode links) {
+        links.removeIf(this::isForeign);
+      }
+      if (!"tags".equals(field.getKey()) && !"versions".equals(field.getKey())) {
         field.setValue(hide(field.getValue(), isName || FIELDS.contains(field.getKey())));
       }
     }
@@ -71,6 +93,11 @@ public record ForeignNames(Prefixes own) {
       byRun.properties().removeIf(it -> !own.cover(it.getKey()));
     }
     return node;
+  }
+
+  private boolean isForeign(JsonNode link) {
+    JsonNode name = link.isObject() ? link.path("suite") : link;
+    return name.isTextual() && !own.cover(name.asText());
   }
 
   private String shown(String name) {
