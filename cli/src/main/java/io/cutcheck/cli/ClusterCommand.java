@@ -78,7 +78,11 @@ final class ClusterCommand {
         description = "Make DIR/credentials, and demand them on every port.")
     private boolean secure;
 
-    @Parameters(paramLabel = "-- FLAG", description = "Further flags for each `cutcheck node`.")
+    @Parameters(
+        paramLabel = "-- FLAG",
+        description =
+            "Further flags for each `cutcheck node`. Earlier ones stay, until they are given anew"
+                + " or deleted from \"flags\" in DIR/cluster.json.")
     private List<String> nodeArguments = List.of();
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.local.LocalCluster;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.testkit.RandomRuns;
@@ -89,6 +90,36 @@ class ClusterCommandTest {
             "--wait",
             "--json");
     assertThat(again.out()).as(grown.err() + again.err()).contains("held");
+  }
+
+  @Test
+  void flagsReachEveryNodeOrAreRefusedAndOutlastARestart() throws Exception {
+    int port = FreePorts.freeBlock(1);
+    Ran first =
+        cutcheck(
+            "cluster",
+            "up",
+            "--dir",
+            folder(),
+            "--nodes",
+            1,
+            "--port",
+            port,
+            "--",
+            "--retention",
+            "90d");
+    assertThat(first.exit()).as(first.err()).isZero();
+
+    Ran other = cutcheck("cluster", "up", "--dir", folder(), "--", "--retention=99d");
+    assertThat(other.exit()).isEqualTo(2);
+    assertThat(other.err()).contains("running with other flags");
+    assertThat(cluster("up").exit()).isZero();
+
+    cluster("down");
+    assertThat(cutcheck("cluster", "up", "--dir", folder(), "--", "--typo").exit()).isEqualTo(4);
+    assertThat(cutcheck("cluster", "up", "--dir", folder(), "--", "--cores", 1).exit()).isZero();
+    assertThat(LocalCluster.read(folder()).nodes().getFirst().command())
+        .endsWith("--retention", "90d", "--cores", "1");
   }
 
   @Test

@@ -24,8 +24,10 @@ import java.util.function.Consumer;
  * @param keeperPort the first of the ZooKeeper servers' ports, which stay the same for the
  *     cluster's life
  * @param credentials their folder, or null
+ * @param flags the user's flags with which the nodes last came up. Null in a file of 3.0 or before
  */
-public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credentials) {
+public record LocalCluster(
+    List<LocalNode> nodes, int keeperPort, String credentials, List<String> flags) {
   private static final String FILE = "cluster.json";
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -56,7 +58,9 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     if (plan.secure() && !Files.exists(secrets)) {
       Credentials.create(secrets, List.of());
     }
-    NodeCommandLines commands = commandsFor(plan);
+    FurtherFlags earlier =
+        existsIn(plan.folder()) ? read(plan.folder()).keptFlags() : FurtherFlags.of(List.of());
+    NodeCommandLines commands = commandsFor(plan, earlier.with(plan.nodeArguments()));
     List<LocalNode> nodes = new ArrayList<>();
     try (var started = new StartedNodes()) {
       for (int index = 0; index < plan.nodes(); index++) {
@@ -69,19 +73,31 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
             node.withPid(running.isPresent() ? running.get().pid() : started.start(index, node)));
       }
       LocalCluster cluster =
-          new LocalCluster(nodes, commands.keeperPort(), plan.secure() ? secrets.toString() : null);
-      cluster.write(plan.folder());
+          new LocalCluster(
+              nodes,
+              commands.keeperPort(),
+              plan.secure() ? secrets.toString() : null,
+              commands.flags().words());
+      // A flag that the nodes refuse must not stay.
+      new LocalCluster(nodes, cluster.keeperPort, cluster.credentials, earlier.words())
+          .write(plan.folder());
       cluster.awaitReady(
           started.byIndex(), START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
+      cluster.write(plan.folder());
       started.keep();
       return cluster;
     }
   }
 
-  private static NodeCommandLines commandsFor(ClusterSpec plan) throws IOException {
+  private FurtherFlags keptFlags() {
+    return flags == null ? NodeCommandLines.flagsIn(this) : FurtherFlags.of(flags);
+  }
+
+  private static NodeCommandLines commandsFor(ClusterSpec plan, FurtherFlags flags)
+      throws IOException {
     if (!existsIn(plan.folder())) {
       int port = FreePorts.freeBlock(plan.zooKeeperServers() * ServerAddress.PORTS, plan.port());
-      return new NodeCommandLines(plan, plan.zooKeeperServers(), port);
+      return new NodeCommandLines(plan, plan.zooKeeperServers(), port, flags);
     }
     LocalCluster old = read(plan.folder());
     if (plan.nodes() < old.nodes.size()) {
@@ -91,10 +107,17 @@ public record LocalCluster(List<LocalNode> nodes, int keeperPort, String credent
     }
     NodeCommandLines commands =
         new NodeCommandLines(
-            plan, (int) old.nodes.stream().filter(LocalNode::keeper).count(), old.keeperPort);
+            plan,
+            (int) old.nodes.stream().filter(LocalNode::keeper).count(),
+            old.keeperPort,
+            flags);
     if (!commands.node(0).url().equals(old.urls().getFirst()) && !old.processes().isEmpty()) {
       throw new IllegalArgumentException(
           "the cluster is running at " + old.urls().getFirst() + "; take it down first");
+    }
+    if (!flags.equals(NodeCommandLines.flagsIn(old)) && !old.processes().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster is running with other flags; take it down first");
     }
     return commands;
   }

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The command line of each node: absolute paths only, and a fair share of the machine. */
-record NodeCommandLines(ClusterSpec plan, int zooKeeperServers, int keeperPort) {
+record NodeCommandLines(
+    ClusterSpec plan, int zooKeeperServers, int keeperPort, FurtherFlags flags) {
   static final String HOST = "127.0.0.1";
 
   private static final String TUNED =
@@ -42,10 +43,18 @@ record NodeCommandLines(ClusterSpec plan, int zooKeeperServers, int keeperPort) 
       command.addAll(
           List.of("--credentials", LocalCluster.credentialsIn(plan.folder()).toString()));
     }
-    command.addAll(plan.nodeArguments());
+    command.addAll(flags.words());
     URI url =
         URI.create((plan.secure() ? "https://" : "http://") + HOST + ":" + (plan.port() + index));
     return new LocalNode(url, 0, data.toString(), data + ".log", index < zooKeeperServers, command);
+  }
+
+  /** Those at the end of the commands that the cluster's nodes were last given. */
+  static FurtherFlags flagsIn(LocalCluster cluster) {
+    List<String> command = cluster.nodes().getFirst().command();
+    int ours = command.indexOf("--keeper-port") + 2;
+    ours += (cluster.nodes().size() == 1 ? 2 : 0) + (cluster.credentials() != null ? 2 : 0);
+    return FurtherFlags.of(command.stream().skip(ours).toList());
   }
 
   private String serverList() {
