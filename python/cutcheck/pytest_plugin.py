@@ -33,9 +33,12 @@ def run_log(tmp_path_factory):
 @pytest.hookimpl(trylast=True)
 def pytest_runtest_call(item):
     """Runs after the test function, if that passed, so a bad verdict is the test's own failure."""
-    markers = [*_overridden_markers(item), *item.iter_markers("cutcheck")]
     # A fixture that is requested while the test runs is not among its arguments, and may replace ours.
     request = item._request if isinstance(item, pytest.Function) else None
+    markers = []
+    for marker in [*_method_markers(item), *item.iter_markers("cutcheck"), *_markers_around(item, request)]:
+        if marker not in markers:
+            markers.append(marker)
     has_run = request and "run_log" in request.fixturenames
     run = request.getfixturevalue("run_log") if markers and has_run else None
     if run is None:
@@ -57,11 +60,25 @@ def pytest_runtest_call(item):
         pytest.fail("\n".join(failures), pytrace=False)
 
 
-def _overridden_markers(item):
-    """Those of the nearest marked method that the test overrides, unless it has its own."""
-    if getattr(item, "cls", None) and not any(marker.name == "cutcheck" for marker in item.own_markers):
-        for above in item.cls.__mro__:
-            marked = getattr(getattr(above, item.originalname, None), "pytestmark", [])
-            if markers := [marker for marker in marked if marker.name == "cutcheck"]:
-                return markers
+def _method_markers(item, name=None):
+    """Those of the method, or else of the nearest marked one that it overrides."""
+    for above in item.cls.__mro__ if getattr(item, "cls", None) else ():
+        if markers := _markers_of(getattr(above, name or item.originalname, None)):
+            return markers
     return []
+
+
+def _markers_around(item, request):
+    """Those of what runs before or after the test, which pytest itself ignores."""
+    if request is None:
+        return
+    for name in "setup_method", "teardown_method", "setUp", "tearDown":
+        yield from _method_markers(item, name)
+    for name in () if item.cls else ("setup_function", "teardown_function"):
+        yield from _markers_of(getattr(item.module, name, None))
+    for fixture in request._fixture_defs.values():
+        yield from _markers_of(fixture.func)
+
+
+def _markers_of(function):
+    return [marker for marker in getattr(function, "pytestmark", []) if marker.name == "cutcheck"]

@@ -223,3 +223,41 @@ def test_a_check_that_is_interrupted_ends_the_program(tmp_path, monkeypatch):
         signal.signal(signal.SIGUSR1, before)
     watcher.join(30)
     assert not watcher.is_alive()
+
+
+def test_marks_around_a_test_are_checked_and_hide_no_other(pytester):
+    pytester.makepyfile(
+        """
+        import pytest
+
+        failing = pytest.mark.cutcheck("possibly true")
+
+        class Contract:
+            @failing
+            def test_it(self, run_log):
+                pass
+
+        class Logs:
+            def test_it(self, run_log):
+                run_log.process("a")
+
+        class TestAddedMark(Logs, Contract):
+            @pytest.fixture(autouse=True)
+            def common(self, request):
+                request.applymarker(pytest.mark.cutcheck("possibly true", expect="held", strict=False))
+
+        class TestSetUp(Logs):
+            @failing
+            def setup_method(self):
+                pass
+
+        class TestFixture(Logs):
+            @pytest.fixture(autouse=True)
+            @failing
+            def marked(self):
+                pass
+        """
+    )
+    result = pytester.runpytest()
+    result.assert_outcomes(failed=3)
+    result.stdout.fnmatch_lines(["*held, expected never_held*"] * 3)

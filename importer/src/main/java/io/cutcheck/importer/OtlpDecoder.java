@@ -19,6 +19,7 @@ final class OtlpDecoder {
   private static final int SNIFFED_BYTES = 256;
 
   private final String source;
+  private final ImportDoubts doubts;
   private final Decompressor decompressor;
   private final SpanReader spans;
   private final OtlpProtobufDecoder protobuf;
@@ -26,6 +27,7 @@ final class OtlpDecoder {
 
   private OtlpDecoder(String source, OtlpLimits limits, ImportDoubts doubts) {
     this.source = source;
+    this.doubts = doubts;
     decompressor = new Decompressor(source, limits.bytes());
     spans = new SpanReader(source, doubts);
     protobuf = new OtlpProtobufDecoder(source, limits, spans);
@@ -59,6 +61,7 @@ final class OtlpDecoder {
   }
 
   private void decodeFrames(ByteBuffer rest) throws ImportException, IOException {
+    boolean hasHole = false;
     while (rest.hasRemaining()) {
       int at = rest.position();
       int length = rest.remaining() < Integer.BYTES ? -1 : rest.getInt();
@@ -69,7 +72,17 @@ final class OtlpDecoder {
       }
       byte[] frame = new byte[length];
       rest.get(frame);
-      decodeRequests(decompressor.decompress(frame));
+      hasHole |= length == 0;
+      if (length > 0) {
+        decodeRequests(decompressor.decompress(frame));
+      }
+    }
+    if (hasHole) {
+      doubts.add(
+          DoubtKind.LOST_EVENTS,
+          source
+              + " has a stretch of zero bytes, as when its machine has lost power, so the run is"
+              + " not sealed");
     }
   }
 

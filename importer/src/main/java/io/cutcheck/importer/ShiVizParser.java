@@ -157,7 +157,7 @@ final class ShiVizParser {
     boolean mayGoOn = false;
     int read = start;
     for (Matcher match = pattern.matcher(text).region(start, end);
-        match.find();
+        findEvent(match);
         read = match.end()) {
       mayGoOn = match.hitEnd() && !endsWithClock();
       skip(read, match.start(), events.isEmpty(), skippedLines);
@@ -175,6 +175,28 @@ final class ShiVizParser {
     OptionalInt unendedLine =
         end == text.length() ? unendedLine(read, mayGoOn) : OptionalInt.empty();
     return new LogSection(file, title, events, skippedLines, withClocks, cutOff, unendedLine);
+  }
+
+  /**
+   * With the text above the clock, one such as {@code queue {}} matches as a host and its clock,
+   * from the end of the line before. It is a text if it does not count that host, and starts a
+   * match.
+   */
+  private boolean findEvent(Matcher match) {
+    if (!match.find()) {
+      return false;
+    }
+    int nextLine = text.indexOf('\n', match.start(), match.end()) + 1;
+    boolean isText =
+        nextLine > 0
+            && match.start() > 0
+            && (text.charAt(match.start() - 1) != '\n' || nextLine == match.start() + 1)
+            && COUNT
+                .matcher(Objects.toString(pattern.group(match, "clock")))
+                .results()
+                .noneMatch(count -> count.group(1).equals(captured(match, "host")))
+            && pattern.matcher(text).region(nextLine, match.regionEnd()).lookingAt();
+    return !isText || match.region(nextLine, match.regionEnd()).find();
   }
 
   /** A clock that can be read is whole, and so is all that was captured before it. */

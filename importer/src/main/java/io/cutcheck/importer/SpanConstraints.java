@@ -32,7 +32,7 @@ final class SpanConstraints {
   /** Synchronised clocks seldom differ by more. */
   private static final long USUAL_SKEW_MILLIS = 5;
 
-  private static final long USUAL_SKEW = USUAL_SKEW_MILLIS * 1_000_000;
+  static final long USUAL_SKEW = USUAL_SKEW_MILLIS * 1_000_000;
 
   private final Map<String, OtlpSpan> spans;
   private final Map<String, Long> ticks = new HashMap<>();

@@ -50,6 +50,7 @@ final class SpanDoubts {
         "%d server spans outlast their calls, so when the response left is a guess");
     timelines.forEach(found::doubtGuesses);
     timelines.forEach(found::doubtUnit);
+    timelines.forEach(found::doubtStepBack);
   }
 
   private boolean isMissing(String id) {
@@ -93,6 +94,25 @@ final class SpanDoubts {
                   guesses[0] + 1,
                   points.get(guesses[0]).label(),
                   points.get(guesses[0] - 1).label()));
+    }
+  }
+
+  private void doubtStepBack(ProcessTimeline timeline) {
+    for (SpanPoint point : timeline.points()) {
+      for (SpanPoint cause : point.certainlyAfter) {
+        if (cause.process().equals(point.process())
+            && cause.time - point.time > SpanConstraints.USUAL_SKEW) {
+          doubts.add(
+              DoubtKind.ODD_TIMES,
+              "%s: \"%s\" is dated %d ms before \"%s\", which it follows. If that clock was set back, the order of its events is wrong"
+                  .formatted(
+                      timeline.process(),
+                      point.label(),
+                      (cause.time - point.time) / NANOS_PER_MILLI,
+                      cause.label()));
+          return;
+        }
+      }
     }
   }
 

@@ -50,6 +50,11 @@ class OtlpDoubtsTest {
         arguments(
             DoubtKind.GUESSED_ORDER,
             export("web", rounded("a", "", "1", 1, 5.5) + "," + rounded("b", "", "1", 5, 9))),
+        arguments(
+            DoubtKind.ODD_TIMES,
+            export(
+                "web", timed("a", "", "1", 50, 90, "") + "," + timed("b", "a", "1", 10, 20, ""))),
+        arguments(DoubtKind.LOST_EVENTS, "\0\0\2\0%-512s".formatted(SOUND) + "\0".repeat(4096)),
         arguments(DoubtKind.LOST_EVENTS, SOUND + processedSpans(true)),
         arguments(
             DoubtKind.GUESSED_ORDER,

@@ -197,6 +197,16 @@ class ShiVizFilesTest {
   }
 
   @Test
+  void aTextThatLooksLikeAnEmptyClockIsNoHost() throws Exception {
+    for (String header : List.of("", TEXT_FIRST + "\n\n")) {
+      ImportResult imported = read(header + EVENTS + "queue {}\nb {'b':2} \n");
+
+      assertThat(labels(imported)).containsExactly("enter leave queue {}");
+      assertThat(trace(imported).processNames()).containsExactly("a", "b");
+    }
+  }
+
+  @Test
   void zeroBytesStandWhereEventsWereLost() throws Exception {
     for (String end : List.of("\0".repeat(16), "b {'b':1}\n" + "\0".repeat(16))) {
       assertThat(trace(read(A + end)).sealed()).isFalse();

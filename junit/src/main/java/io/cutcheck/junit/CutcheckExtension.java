@@ -191,7 +191,7 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
         Path.of(
             test.getConfigurationParameter("cutcheck.folder")
                 .orElse(gradle ? "build/cutcheck" : "target/cutcheck"),
-            test.getRequiredTestClass().getName(),
+            className(test),
             name);
     // Overloaded methods have one name, and may run at the same time.
     int uses =
@@ -209,6 +209,17 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
       }
     }
     return folder.toAbsolutePath();
+  }
+
+  /** A nested class may be inherited, and run for two subclasses in two JVMs at once. */
+  private static String className(ExtensionContext context) {
+    ExtensionContext outer = context.getParent().orElseThrow();
+    if (outer.getTestClass().isEmpty()) {
+      return context.getRequiredTestClass().getName();
+    }
+    return outer.getTestClass().equals(context.getTestClass())
+        ? className(outer)
+        : className(outer) + "$" + context.getRequiredTestClass().getSimpleName();
   }
 
   private static ExtensionContext.Store store(ExtensionContext test) {

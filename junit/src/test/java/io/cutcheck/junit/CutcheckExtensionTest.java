@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
@@ -299,4 +300,25 @@ class CutcheckExtensionTest {
       b.event().set("token", true);
     }
   }
+
+  @Test
+  void anInheritedNestedTestHasAFolderForEachSubclass() {
+    run(Implementation.class);
+
+    assertThat(folder.resolve(Implementation.class.getName() + "$Handover/logs/run/a.jsonl"))
+        .exists();
+  }
+
+  static class Contract {
+    @Nested
+    class Handover {
+      @Test
+      @Cutcheck(query = "possibly any(p.x > 1 for p in procs)")
+      void logs(RunLog run) {
+        run.process("a").set("x", 1);
+      }
+    }
+  }
+
+  static class Implementation extends Contract {}
 }

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
+import java.util.Objects;
 
 /** Appends lines to a log file, with one system call each. */
 final class LogAppender {
@@ -19,6 +22,7 @@ final class LogAppender {
   /** Not a channel, which would close if a thread that logs were interrupted. */
   private final FileOutputStream out;
 
+  private final Object identity;
   private final StringBuilder text = new StringBuilder();
   private Throwable failure;
   private boolean marked;
@@ -33,6 +37,7 @@ final class LogAppender {
         Files.createFile(path);
       }
       out = new FileOutputStream(path.toFile(), true);
+      identity = identityAt(path);
     } catch (FileAlreadyExistsException e) {
       throw new IllegalStateException(
           e.getFile() + " exists; use a new folder or name, or ProcessLog.resume after a restart",
@@ -50,6 +55,19 @@ final class LogAppender {
     } catch (IOException e) {
       throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Writes this in place of the line that it wrote last. */
+  synchronized void replaceLast(Map<String, ?> line) {
+    boolean wasMarked = marked;
+    markWhile(true);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(file.length() - text.toString().getBytes(UTF_8).length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+    }
+    append(line);
+    markWhile(wasMarked);
   }
 
   synchronized void requireOpen() {
@@ -95,6 +113,9 @@ final class LogAppender {
       requireComplete();
       if (wasOpen) {
         append(lastLine);
+        if (!Objects.equals(identity, identityAt(path))) {
+          throw new IllegalStateException(path + " was replaced while it was being written");
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -105,5 +126,9 @@ final class LogAppender {
     if (failure != null) {
       throw new IllegalStateException(path + " lacks an event: " + failure.getMessage(), failure);
     }
+  }
+
+  private static Object identityAt(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 }

@@ -37,6 +37,8 @@ public final class ProcessLog implements AutoCloseable {
   private final String idPrefix;
   private LongSupplier clock = System::currentTimeMillis;
   private long events;
+  private Map<String, Object> lastLine;
+  private Map<String, Object> restartLine;
 
   private ProcessLog(
       Path folder, String name, Map<String, ?> initialState, boolean resume, Set<String> durable) {
@@ -68,6 +70,7 @@ public final class ProcessLog implements AutoCloseable {
         events = earlierEvents;
         idPrefix = name + "#" + (events + 1) + ".";
         event("restart").reset(durable).log();
+        restartLine = lastLine;
       }
     } catch (RuntimeException | Error e) {
       file.abandon(e);
@@ -97,9 +100,18 @@ public final class ProcessLog implements AutoCloseable {
     return name;
   }
 
-  /** Takes each event's {@code ts} from this clock, instead of the time of day in milliseconds. */
+  /**
+   * Takes each event's {@code ts} from this clock, instead of the time of day in milliseconds.
+   * Right after {@link #resume}, that holds for the restart too.
+   */
   public synchronized ProcessLog useClock(LongSupplier clock) {
     this.clock = clock;
+    if (restartLine != null && restartLine.equals(lastLine)) {
+      file.requireOpen();
+      restartLine.put("ts", clock.getAsLong());
+      file.replaceLast(restartLine);
+      restartLine = null;
+    }
     return this;
   }
 
@@ -185,6 +197,7 @@ public final class ProcessLog implements AutoCloseable {
       if (line.size() > 1) {
         line.put("ts", clock.getAsLong());
         file.append(line);
+        lastLine = line;
         events++;
       }
       unended.end(event);

@@ -337,4 +337,26 @@ class ProcessLogTest {
     assertThatThrownBy(() -> log.set("x", 1)).hasMessageContaining("is closed");
     assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
   }
+
+  @Test
+  void aRestartHasTheTimeOfTheClockThatIsSetAfterIt() throws Exception {
+    ProcessLog.open(folder, "a", Map.of("x", "é")).useClock(() -> 1).set("x", "");
+
+    ProcessLog.resume(folder, "a", Map.of("x", "é")).useClock(() -> 150).close();
+
+    assertThat(Files.readAllLines(folder.resolve("a.jsonl")))
+        .endsWith(
+            "{\"seq\":2,\"label\":\"restart\",\"set\":{\"x\":\"é\"},\"ts\":150}", "{\"end\":2}");
+    assertThat(read().sealed()).isTrue();
+  }
+
+  @Test
+  void aRunIsNotSealedWithAnotherProgramsLogInPlaceOfItsOwn() throws Exception {
+    RunLog run = RunLog.create(folder);
+    run.process("a").set("x", 1);
+    Files.delete(folder.resolve("a.jsonl"));
+    ProcessLog.open(folder, "a", Map.of()).close();
+
+    assertThatThrownBy(run::close).hasMessageContaining("was replaced");
+  }
 }
