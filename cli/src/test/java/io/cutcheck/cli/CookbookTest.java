@@ -47,6 +47,7 @@ class CookbookTest {
       left_in_doubt         | bank-b | "t2":"aborted" | "t2":"prepared"
       applied_twice         | bank-b | "ignore duplicate" | "apply"
       acknowledged_but_lost | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"}
+      declined_but_applied  | bank-b | "t2":"aborted" | "t2":"committed"
       duplicates_were_tried | bank-b | "recv_again":["commit1b"], | "meta":0,
       bank_total            | bank-b | "label":"ignore duplicate" | "set":{"balance":160}
       answered_late         | client | "ts":180 | "ts":1141

@@ -63,7 +63,7 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
         .skew()
         .bound()
         .ifPresent(bound -> toml.append("skew = " + bound.toPlainString() + "e0\n"));
-    new TreeMap<>(question.unset())
+    new TreeMap<>(UnsetParameters.declared(question))
         .forEach(
             (name, type) ->
                 toml.append("unset." + Toml.quote(name) + " = " + type.sample() + "\n"));

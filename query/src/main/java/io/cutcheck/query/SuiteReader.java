@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,10 @@ public final class SuiteReader {
    * For each file that was read, those that it includes, directly or not; null while it is open.
    */
   private final Map<Path, Set<Path>> included = new HashMap<>();
+
+  /** Questions that share a file's {@code unset} also share what it resolves to. */
+  private final Map<Map<String, UnsetType>, Map<String, UnsetType>> resolvedUnset =
+      new IdentityHashMap<>();
 
   private final long mostParts;
   private final boolean traced;
@@ -89,7 +94,7 @@ public final class SuiteReader {
     long expanded = 0;
     for (Entry entry : entries.values()) {
       try {
-        questions.add(entry.table().question(shared, overrides.skew()));
+        questions.add(resolved(entry.table().question(shared, overrides.skew()), shared));
       } catch (SuiteError e) {
         throw entry.includedFile() == null ? e : inFile(entry.includedFile(), e);
       }
@@ -111,6 +116,16 @@ public final class SuiteReader {
       UnusedDefinitions.requireSound(shared, questions);
     }
     return new Suite(chosen(questions), reproduce);
+  }
+
+  private Question resolved(Question question, Definitions shared) {
+    Map<String, UnsetType> declared = question.unset();
+    if (!resolvedUnset.containsKey(declared)) {
+      Map<String, UnsetType> all = UnsetParameters.resolved(declared, shared);
+      resolvedUnset.put(declared, all);
+      parts += all.equals(declared) ? 0 : all.size();
+    }
+    return question.withUnset(resolvedUnset.get(declared));
   }
 
   /**

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 
 /** A valid run as an immutable, columnar partial order. Safe to share between threads. */
@@ -21,6 +22,7 @@ public final class Trace {
   private final SortedMap<String, Variable> variables;
   private final SortedMap<String, Field> fields;
   private final SortedMap<String, MapVariable> maps;
+  private final Set<String> mapNames;
   private final Labels labels;
   private final Timestamps timestamps;
   private final Strings strings;
@@ -38,6 +40,7 @@ public final class Trace {
       SortedMap<String, Variable> variables,
       SortedMap<String, Field> fields,
       SortedMap<String, MapVariable> maps,
+      Set<String> mapNames,
       Labels labels,
       Timestamps timestamps,
       Strings strings,
@@ -51,6 +54,7 @@ public final class Trace {
     this.variables = Collections.unmodifiableSortedMap(variables);
     this.fields = Collections.unmodifiableSortedMap(fields);
     this.maps = Collections.unmodifiableSortedMap(maps);
+    this.mapNames = Set.copyOf(mapNames);
     this.labels = labels;
     this.timestamps = timestamps;
     this.strings = strings;
@@ -68,6 +72,7 @@ public final class Trace {
     this.variables = plain.variables;
     this.fields = plain.fields;
     this.maps = plain.maps;
+    this.mapNames = plain.mapNames;
     this.labels = plain.labels;
     this.timestamps = plain.timestamps;
     this.strings = plain.strings;
@@ -136,6 +141,11 @@ public final class Trace {
   /** The variables that are maps. One that never has a key is left out. */
   public SortedMap<String, MapVariable> maps() {
     return maps;
+  }
+
+  /** Whether some log has this map, if only as an empty one. */
+  public boolean namesMap(String name) {
+    return mapNames.contains(name);
   }
 
   public Labels labels() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -61,6 +62,7 @@ final class TraceAssembler {
     work.add(() -> timestamps = TimestampsBuilder.merge(ofEachPart(it -> it.timestamps), events));
     work.add(() -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
     var mapPieces = piecesByName(parts, part -> part.maps);
+    var mapNames = Set.copyOf(mapPieces.keySet());
     mapPieces.values().removeIf(pieces -> valuesOf(pieces).isEmpty());
     var maps = later(mapPieces, it -> mapMerger.merge(it, merger(valuesOf(it)).toVariable()));
     var fields =
@@ -80,6 +82,7 @@ final class TraceAssembler {
         variablesByName,
         new TreeMap<>(fields),
         new TreeMap<>(maps),
+        mapNames,
         labels,
         timestamps,
         strings,

@@ -69,7 +69,10 @@ public final class GraphSolver {
   }
 
   private Decision decide() {
-    Expr predicate = withoutFalseGraphs(query.predicate());
+    Expr predicate =
+        query.predicate() instanceof Expr.Or or
+            ? or.mapChildren(it -> isFalseWhateverItsGraphs(it) ? it : withoutFalseGraphs(it))
+            : withoutFalseGraphs(query.predicate());
     if (!predicate.hasTabularForm()) {
       return named(context.plain().apply(query.asking(query.modality(), predicate)));
     }
@@ -89,6 +92,15 @@ public final class GraphSolver {
                               cut -> interpreter.isTrueAt(cut, predicate, null),
                               meter);
                         })));
+  }
+
+  /**
+   * Such an alternative's edges may be far too many to list, and {@link #refutation} needs none.
+   */
+  private boolean isFalseWhateverItsGraphs(Expr alternative) {
+    return alternative instanceof Expr.And
+        && alternative.hasTabularForm()
+        && plan(GraphBounds.bound(alternative, true)) instanceof Conclusion.Refuted;
   }
 
   /** The graphs that stay are the same objects as those in {@link #listed}. */

@@ -60,6 +60,7 @@ public final class Fitter {
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
       new TypeChecker(schema, query.text()).require(query.predicate(), type, null);
+      MisnamedMaps.refuse(query, schema);
       OverflowCheck.requireExact(query.predicate(), schema, columns);
       if (skewFault(skew).orElse(null) instanceof String fault) {
         throw new QueryError(fault, query.predicate().span());

@@ -12,6 +12,7 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.UnsetParameters;
 import io.cutcheck.query.fit.UnsetReads.Reached;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
@@ -53,6 +54,10 @@ final class QueryWarnings {
   private final Doubts doubts;
   private final Set<String> found = new LinkedHashSet<>();
   private final Set<String> missingStrings = new HashSet<>();
+
+  /** The names and values that a quiet run may lack, wholly or in part. */
+  private final Set<String> optional;
+
   private long guardsSeen;
 
   /**
@@ -83,6 +88,7 @@ final class QueryWarnings {
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
     this.safePoint = safePoint;
+    this.optional = UnsetParameters.strings(query, schema.unset());
     this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
     this.doubts = new Doubts(query, schema, engine);
     this.strings = new OccurringStrings(schema, trace);
@@ -191,7 +197,7 @@ final class QueryWarnings {
       if (clause.filter().orElse(null) instanceof Expr condition) {
         Guard filter = new Guard(condition, true, scope);
         visit(condition, place);
-        if (!absent && !readsAbsent(filter)) {
+        if (!absent) {
           checkSelects(filter);
         }
         place = place.within(List.of(filter), false);
@@ -202,9 +208,27 @@ final class QueryWarnings {
     visit(aggregate.body(), place.within(List.of(), extreme));
   }
 
-  private boolean readsAbsent(Guard filter) {
-    return filter.condition().contains(schema::isAbsent)
-        || filter.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
+  /** The condition, in which each test of what the run may lack comes out in the guard's favour. */
+  private Expr withoutExcused(Guard guard) {
+    Expr condition = guard.condition();
+    if (condition instanceof Expr.And
+        || condition instanceof Expr.Or
+        || condition instanceof Expr.Not) {
+      boolean truth = guard.truth() != condition instanceof Expr.Not;
+      return condition.mapChildren(part -> withoutExcused(new Guard(part, truth, guard.scope())));
+    }
+    boolean excused =
+        condition.contains(it -> schema.isAbsent(it) || isOptional(it))
+            || guard.reads().keySet().stream().anyMatch(name -> schema.isAbsent(name.domain));
+    return excused ? new Expr.BooleanLiteral(guard.truth(), condition.span()) : condition;
+  }
+
+  private boolean isOptional(Expr expr) {
+    return switch (expr) {
+      case Expr.StringLiteral literal -> optional.contains(literal.value());
+      case Expr.InList list -> Lists.any(list.literals(), this::isOptional);
+      default -> expr.column().filter(optional::contains).isPresent();
+    };
   }
 
   private void checkSelects(Guard filter) {
@@ -213,7 +237,11 @@ final class QueryWarnings {
         domain instanceof Domain.ProcessPairs
             ? schema.processes(domain).length < 2
             : !solver(List.of()).anySubject(filter.scope(), _ -> true);
-    List<Guard> parts = filter.parts();
+    Guard judged = new Guard(withoutExcused(filter), true, filter.scope());
+    if (empty && !judged.equals(filter)) {
+      return;
+    }
+    List<Guard> parts = judged.parts();
     evaluator.setHasty(true);
     boolean selects = !empty && maySelect(parts);
     evaluator.setHasty(false);
@@ -283,6 +311,7 @@ final class QueryWarnings {
         checkKey(scope.find(key.name()).map(), other);
       } else if (other instanceof Expr.StringLiteral(String value, _)
           && !(subject instanceof Expr.StringLiteral)
+          && !optional.contains(value)
           && !strings.mayBe(subject, value, scope)
           && missingStrings.add(query.quote(subject.span()) + Json.quote(value))) {
         String hint = SpellingHint.among(value, strings.sample(subject, scope));

@@ -85,6 +85,10 @@ public final class RunSchema {
     return trace;
   }
 
+  Map<String, UnsetType> unset() {
+    return unset;
+  }
+
   ValueType variableType(String name) {
     if (trace.variables().containsKey(name)) {
       return trace.variables().get(name).type();
