@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -67,7 +68,8 @@ final class AttributeVariables {
         : value;
   }
 
-  void set(RunBuilder.ImportedEvent event, Map<String, Object> attributes) {
+  void set(RunBuilder.ImportedEvent event, Map<String, Object> attributes, List<String> stale) {
+    event.reset(stale.stream().map(key -> renamed.getOrDefault(key, key)).toList());
     attributes.forEach(
         (key, given) -> {
           Object value = types.get(key).size() > 1 ? asInteger(given) : given;

@@ -28,6 +28,7 @@ final class RunBuilder {
     private final ImportedLog log;
     private final ObjectNode line = JsonNodeFactory.instance.objectNode();
     private final Map<String, Object> changes = new LinkedHashMap<>();
+    private List<String> resets = List.of();
 
     private ImportedEvent(ImportedLog log) {
       this.log = log;
@@ -36,6 +37,11 @@ final class RunBuilder {
     ImportedEvent set(String variable, Object value) {
       changes.put(variable, value);
       return this;
+    }
+
+    /** Gives these their initial values again. */
+    void reset(List<String> variables) {
+      resets = variables;
     }
 
     /** The event's JSON, for the keys that are only shown to people. */
@@ -63,6 +69,9 @@ final class RunBuilder {
 
   /** JSON may have one as an escape, but UTF-8 has no bytes for it. */
   private static final Pattern LONE_SURROGATE = Pattern.compile("\\p{Cs}");
+
+  private static final Map<Class<?>, Object> ZEROS =
+      Map.of(Long.class, 0L, Boolean.class, false, String.class, "");
 
   private final Map<String, ImportedLog> logs = new TreeMap<>();
   private final List<InferredMessage> messages = new ArrayList<>();
@@ -193,7 +202,12 @@ final class RunBuilder {
 
   private ObjectNode values(ImportedEvent event) {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
-    event.changes.forEach(
+    Map<String, Object> changes = new LinkedHashMap<>(event.changes);
+    for (String variable : event.resets) {
+      changes.put(
+          variable, event.log.init.changes.getOrDefault(variable, ZEROS.get(types.get(variable))));
+    }
+    changes.forEach(
         (variable, value) -> {
           switch (types.get(variable) == String.class ? value.toString() : parsed(value)) {
             case Long number -> values.put(variable, number);

@@ -67,6 +67,7 @@ final class SpanRun {
     String service = timeline.points().getFirst().span.origin().service();
     log.init().set("service", service).set("open_spans", 0L).set("errors", 0L);
     Map<String, Long> counters = new HashMap<>();
+    StaleAttributes stale = new StaleAttributes(timeline);
     long latest = Long.MIN_VALUE;
     for (int index = 0; index < timeline.points().size(); index++) {
       SpanPoint point = timeline.points().get(index);
@@ -84,11 +85,11 @@ final class SpanRun {
       Map<String, Long> steps = new LinkedHashMap<>();
       switch (point.kind) {
         case START -> {
-          attributes.set(event, span.attributes());
+          attributes.set(event, span.attributes(), stale.at(point));
           steps.put("open_spans", 1L);
           steps.put(open, 1L);
         }
-        case EVENT -> attributes.set(event, point.event.attributes());
+        case EVENT -> attributes.set(event, point.event.attributes(), stale.at(point));
         case END -> {
           steps.put("open_spans", -1L);
           steps.put(open, -1L);

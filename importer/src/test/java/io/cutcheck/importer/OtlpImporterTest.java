@@ -145,6 +145,15 @@ class OtlpImporterTest {
   }
 
   @Test
+  void aSpanDoesNotShowTheAttributeOfAnEarlierNamesake() throws Exception {
+    String spans =
+        timed("a", "", "1", 1, 2, attribute("lock", 7)) + "," + timed("b", "", "1", 3, 4, "");
+
+    assertThat(read(export("web", spans)).runs().getFirst().logs().get("web@1.jsonl"))
+        .containsSubsequence("\"lock\":7", "ab/b", "\"lock\":0");
+  }
+
+  @Test
   void refusesWhatIsNoTrace() {
     assertThatThrownBy(() -> read("{}\n{")).hasMessageStartingWith("t.json:2: not JSON");
     assertThatThrownBy(() -> read("{\"data\":[]}")).hasMessageContaining("no spans");
