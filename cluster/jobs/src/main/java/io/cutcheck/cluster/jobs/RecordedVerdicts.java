@@ -127,7 +127,9 @@ record RecordedVerdicts(Findings found) {
         new Results(statuses, !report.warnings().isEmpty(), partial, peaks),
         failuresWith(report),
         areOwn() ? Report.ENGINE : null,
-        witnesses);
+        witnesses,
+        report.verdicts().stream()
+            .allMatch(it -> !it.status().isDecided() || Certification.in(it).isPresent()));
   }
 
   private List<Failure> failuresWith(Report report) {

@@ -51,6 +51,7 @@ final class Client {
   static final Duration RETENTION = Duration.ofMinutes(3);
 
   final MemoryCatalog catalog;
+  boolean certifies = true;
   private long serial;
 
   Client() {
@@ -165,7 +166,8 @@ final class Client {
             .filter(at -> statuses.charAt(at) == 'h')
             .mapToObj(at -> new Failure(at, "print" + at, "failed", "", null, null, null, null))
             .toList();
-    var findings = new Findings(Results.running(0).withStatuses(statuses), failures, "e", Map.of());
+    var findings =
+        new Findings(Results.running(0).withStatuses(statuses), failures, "e", Map.of(), certifies);
     return new Publish(
         file,
         List.of(

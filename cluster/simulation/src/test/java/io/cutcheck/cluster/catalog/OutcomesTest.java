@@ -51,6 +51,30 @@ class OutcomesTest {
   }
 
   @Test
+  void norDoesOneThatWasPinnedAtThatMomentThoughItIsTheLast() {
+    keepPassedRunsFor(Duration.ofSeconds(30));
+    check("last", "nn");
+    client.run(new Pin(client.now(), "last", true));
+    client.pass(Duration.ofMinutes(2));
+
+    client.run(new Pin(client.now(), "last", false));
+    client.pass(Duration.ofMinutes(2));
+
+    assertThat(client.stored("last")).isPresent();
+  }
+
+  @Test
+  void norOneThatNoCheckerHasExamined() {
+    keepPassedRunsFor(Duration.ofSeconds(30));
+    client.certifies = false;
+    check("trusted", "nn");
+
+    client.pass(Duration.ofMinutes(2));
+
+    assertThat(client.stored("trusted")).isPresent();
+  }
+
+  @Test
   void byDefaultNoneDoesAndAnUploadBeginsTheTimeAnew() {
     check("r", "nn");
     client.pass(Duration.ofMinutes(2));

@@ -9,7 +9,9 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
 public final class PassedRunExpiry {
   /** The least key of that index which has not been looked at. */
   private static final Table<Key> CURSOR = new Table<>("run-age-cursor", Key.class);
+
+  /** By run: those ahead of the cursor whose moment has passed while they were pinned. */
+  private static final Table<Long> SPARED = new Table<>("run-age-spared", Long.class);
 
   private PassedRunExpiry() {}
 
@@ -30,10 +35,27 @@ public final class PassedRunExpiry {
 
   /** Looks at one that is due. */
   public static void look(Transaction tx, Key place) {
-    if (hasPassed(tx, RunTable.RUNS.get(tx, place.lastText()).orElseThrow())) {
+    RunRow run = RunTable.RUNS.get(tx, place.lastText()).orElseThrow();
+    boolean spared = SPARED.get(tx, run.id()).equals(Optional.of(run.clock()));
+    forget(tx, run);
+    if (!spared && hasPassed(tx, run)) {
       RunExpiry.expire(tx, place.lastText());
     }
     CURSOR.put(tx, place.successor(), "");
+  }
+
+  /** A pinned run is not in the index, so the cursor may not have moved past its place. */
+  static void unpinned(Transaction tx, RunRow run) {
+    long age = ClusterState.clock(tx) - run.clock();
+    if (ClusterState.passedRetention(tx).filter(keep -> age >= keep.toMillis()).isPresent()) {
+      SPARED.put(tx, run.clock(), run.id());
+    }
+  }
+
+  static void forget(Transaction tx, RunRow run) {
+    if (SPARED.has(tx, run.id())) {
+      SPARED.delete(tx, run.id());
+    }
   }
 
   private static boolean hasPassed(Rows rows, RunRow run) {
@@ -46,6 +68,7 @@ public final class PassedRunExpiry {
 
   private static boolean isClean(CheckRow check) {
     return check.isFinal()
+        && check.findings().examined()
         && check.findings().failures().isEmpty()
         && check.results().partlyConfirmed().isEmpty();
   }

@@ -17,6 +17,9 @@ public record Pin(Call call, String run, boolean pinned) implements Command<Bool
     if (old.isPinned() != pinned) {
       AuditTrail.note(tx, call, pinned ? "pin run" : "unpin run", run);
     }
+    if (old.isPinned() && !pinned) {
+      PassedRunExpiry.unpinned(tx, old);
+    }
     return true;
   }
 }

@@ -89,6 +89,7 @@ public final class RunTable {
   static void remove(Transaction tx, RunRow run) {
     CheckTable.removeAll(tx, run);
     Checkpoints.removeAll(tx, run.id());
+    PassedRunExpiry.forget(tx, run);
     FileTable.use(tx, use(run), run.logs(), null);
     TagIndex.update(tx, run.name(), run.tags(), Tags.NONE);
     tx.write(indexKey(run), null);
