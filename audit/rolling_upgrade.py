@@ -13,6 +13,7 @@ import corpus
 import figures
 import lab
 import next_version
+import teams
 from api import Api, Transport
 from faults import stop_at_once
 from history import History
@@ -43,9 +44,9 @@ class MixedCephLab(MixedLab, ceph.CephLab):
 
 
 class Upgrade(RecoveryFaults):
-    def __init__(self, hosts: MixedLab, load: clients.Clients, seed: int, newer: Path):
+    def __init__(self, hosts: MixedLab, load: clients.Clients, seed: int, newer: Path, stand_in: bool):
         super().__init__(hosts, load, seed)
-        self._older, self._newer = hosts.cutcheck, newer
+        self._older, self._newer, self._stand_in = hosts.cutcheck, newer, stand_in
 
     def carry_out(self, steps: list[str]) -> None:
         self._survey()
@@ -63,7 +64,10 @@ class Upgrade(RecoveryFaults):
                 raise lab.Stuck
             time.sleep(0.3)
         older = [machine.name for machine in self.lab.machines if self.lab.launchers[machine] == self._older]
-        self.lab.record.write(op="formats", start=start, end=now(), older=older, **next_version.formats_in(answer[2]))
+        formats = next_version.formats_in(answer[2])
+        if not self._stand_in:  # Only that marks its rows.
+            del formats["new_rows"]
+        self.lab.record.write(op="formats", start=start, end=now(), older=older, **formats)
 
     def _backup(self) -> tuple[int, object, bytes]:
         return Transport(self.lab.credentials, "admin").send(self._any_url(), "GET", "/v1/cluster/backup")
@@ -165,22 +169,30 @@ def run(options: argparse.Namespace) -> bool:
     folder = options.dir or Path(tempfile.mkdtemp(prefix="upgrade-"))
     print("The record and the nodes' logs go to", folder, "\nTo repeat:", "python3", *sys.argv, flush=True)
     folder.mkdir(parents=True, exist_ok=not options.dir)
-    newer = next_version.build(options.cutcheck, folder / "next")
+    if options.older:
+        [older], newer = options.older, options.cutcheck
+    else:
+        older, newer = options.cutcheck, next_version.build(options.cutcheck, folder / "next")
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, short=False)
     runs, log = corpus.Corpus(folder / "corpus"), Record(folder / "record.jsonl")
-    with (MixedCephLab if options.ceph else MixedLab)(options.cutcheck, folder, log, options.nodes or 5, 3, 0, []) as hosts:
+    with (MixedCephLab if options.ceph else MixedLab)(older, folder, log, options.nodes or 5, 3, 0, []) as hosts:
         hosts.strict = True
         log.write(op="strict", end=now())
         api = Api(Transport(hosts.credentials), runs, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, True)
+        team = teams.Teams(api, Api(Transport(hosts.credentials, "admin"), runs, log), hosts.urls, options.seed, load._retry)
+        if options.teams:
+            load.further = team.workloads()
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
-            operator = Upgrade(hosts, load, options.seed, newer)
+            operator = Upgrade(hosts, load, options.seed, newer, stand_in=not options.older)
             with load:
                 time.sleep(15)
                 operator.carry_out([step for step in STEPS if step not in options.without])
             operator.restore("after the last fault")
         clients.close(api, hosts.urls, History(log.entries(), runs.samples), options.patience)
+        if options.teams:
+            team.close()
     kept = figures.report([History(log.entries(), runs.samples)], timed=True)
     for machine in hosts.machines if kept else ():
         machine.scrap()
