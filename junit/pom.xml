@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>3.0</version>
+    <version>3.1</version>
   </parent>
   <artifactId>cutcheck-junit</artifactId>
   <description>Asserts cutcheck queries in JUnit 5 tests. Java 11 or later.</description>

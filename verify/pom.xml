@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>3.0</version>
+    <version>3.1</version>
   </parent>
   <artifactId>cutcheck-verify</artifactId>
 
