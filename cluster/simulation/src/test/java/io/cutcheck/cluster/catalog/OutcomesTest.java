@@ -55,10 +55,10 @@ class OutcomesTest {
     keepPassedRunsFor(Duration.ofSeconds(30));
     check("last", "nn");
     client.run(new Pin(client.now(), "last", true));
-    client.pass(Duration.ofMinutes(2));
+    client.pass(Duration.ofMinutes(1));
 
     client.run(new Pin(client.now(), "last", false));
-    client.pass(Duration.ofMinutes(2));
+    client.pass(Duration.ofMinutes(1));
 
     assertThat(client.stored("last")).isPresent();
   }
