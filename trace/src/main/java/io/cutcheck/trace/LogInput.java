@@ -5,7 +5,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The bytes of one log after another, decompressed. Damage is a {@link BadLogException}. A failure
@@ -58,14 +57,9 @@ final class LogInput implements Closeable {
     }
   }
 
-  /** The JDK's own reader ignores whatever follows a member, even a member that is cut off. */
   private InputStream gzip() throws IOException {
     if (gzip == null) {
-      gzip =
-          GzipCompressorInputStream.builder()
-              .setInputStream(new BufferedInputStream(new Disk(), 1 << 16))
-              .setDecompressConcatenated(true)
-              .get();
+      gzip = Gzip.open(new BufferedInputStream(new Disk(), 1 << 16));
     }
     return gzip;
   }

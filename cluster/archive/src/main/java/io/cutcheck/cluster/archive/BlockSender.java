@@ -48,14 +48,14 @@ final class BlockSender {
         .flatMap(HolderLink::lastReceipt);
   }
 
-  void confirm(LogBlock block) throws IOException, InterruptedException {
+  void confirm(LogBlock block, boolean oneCopyWillDo) throws IOException, InterruptedException {
     if (!(block.home() instanceof BlockHome.Holders)) {
       throw new Unavailable("the cluster keeps its catalog in a bucket; give this node --store");
     }
     if (refusal.getAndSet(null) instanceof Answer<Receipt> late) {
       requireNothingAfter(block, late.node(), late.value().newest());
     }
-    new Attempt(block).run();
+    new Attempt(block, oneCopyWillDo).run();
   }
 
   /** While the head has not gone back, no disk has anything beyond it or in its slot. */
@@ -75,6 +75,7 @@ final class BlockSender {
   private final class Attempt {
     private final LogBlock block;
     private final List<String> listed;
+    private final boolean oneCopyWillDo;
     private final BlockingQueue<Answer<Receipt>> answers = new LinkedBlockingQueue<>();
     private final Set<String> asked = new LinkedHashSet<>();
     private final Set<Member> pending = new LinkedHashSet<>();
@@ -82,7 +83,8 @@ final class BlockSender {
     private final List<String> problems = new ArrayList<>();
     private final long startedAtNanos = clock.nanoTime();
 
-    Attempt(LogBlock block) {
+    Attempt(LogBlock block, boolean oneCopyWillDo) {
+      this.oneCopyWillDo = oneCopyWillDo;
       this.block = block;
       this.listed = block.home().holders();
     }
@@ -121,16 +123,18 @@ final class BlockSender {
     }
 
     private boolean sufficeIfListed(Stream<Member> nodes) {
-      return choice.suffice(nodes.filter(node -> listed.contains(node.id())).toList(), listed);
+      return choice.suffice(
+          nodes.filter(node -> listed.contains(node.id())).toList(), listed, oneCopyWillDo);
     }
 
     private boolean mayYetSuffice() {
-      return choice.suffice(Stream.concat(synced.stream(), pending.stream()).toList(), listed);
+      return choice.suffice(
+          Stream.concat(synced.stream(), pending.stream()).toList(), listed, oneCopyWillDo);
     }
 
     private boolean isConfirmed() {
-      return choice.suffice(synced, listed)
-          || choice.oneCopyWillDo()
+      return choice.suffice(synced, listed, oneCopyWillDo)
+          || oneCopyWillDo
               && !synced.isEmpty()
               && (pending.isEmpty() || clock.hasElapsed(SPARES_AFTER, startedAtNanos));
     }

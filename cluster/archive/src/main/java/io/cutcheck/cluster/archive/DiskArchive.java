@@ -29,6 +29,7 @@ public final class DiskArchive implements LogArchive {
   private static final Duration SCRUB_EVERY = Duration.ofHours(1);
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
   private static final int OTHERS_A_TRIM = 8;
+  private static final int NO_TERMS = 0;
 
   private final Clock clock;
   private final HolderDirectory holders;
@@ -41,8 +42,7 @@ public final class DiskArchive implements LogArchive {
   /** What each node has been told to trim to, in its present session. */
   private final Map<String, List<Snapshot>> trimmed = new ConcurrentHashMap<>();
 
-  private DiskArchive(Path folder, int copies, Peers peers, BackgroundTasks tasks)
-      throws IOException {
+  private DiskArchive(Path folder, Peers peers, BackgroundTasks tasks) throws IOException {
     clock = tasks.clock();
     holders = new HolderDirectory(peers, tasks, this::own);
     shelf = SnapshotShelf.open(folder.resolve("snapshots"));
@@ -55,19 +55,15 @@ public final class DiskArchive implements LogArchive {
             shelf,
             snapshots,
             holders);
-    choice = new HolderChoice(holders, copies == 1);
+    choice = new HolderChoice(holders);
     sender = new BlockSender(holders, choice);
     peers.onChange(trimmed::remove, trimmed::remove);
   }
 
-  /**
-   * Reads the folder's log through, and needs no other node for that.
-   *
-   * @param copies of each run. With 1, a block too is confirmed by one node if no other can take it
-   */
+  /** Reads the folder's log through, and needs no other node for that. */
   public static DiskArchive open(Path folder, int copies, Peers peers, BackgroundTasks tasks)
       throws IOException {
-    var archive = new DiskArchive(folder, copies, peers, tasks);
+    var archive = new DiskArchive(folder, peers, tasks);
     tasks.once("noting this node's id", archive.own::noteName);
     tasks.repeat("fetching the archive", BETWEEN_CATCH_UPS, archive.own::catchUp);
     tasks.repeat("scrubbing the archive", SCRUB_EVERY, archive.own::scrub);
@@ -101,14 +97,22 @@ public final class DiskArchive implements LogArchive {
   }
 
   private Holders firstHome(List<String> earlier) {
-    return new Holders(choice.next(earlier, _ -> true));
+    return new Holders(choice.next(earlier, _ -> true, false));
   }
 
   @Override
   public LogBlock next(LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload) {
+    return next(previous, stored, level, payload, NO_TERMS);
+  }
+
+  @Override
+  public LogBlock next(
+      LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload, int copies) {
     List<String> listed =
         choice.next(
-            renamed(previous.home().holders()), node -> sender.lastReceipt(node).isPresent());
+            renamed(previous.home().holders()),
+            node -> sender.lastReceipt(node).isPresent(),
+            copies == 1);
     return previous.next(stored, new Holders(listed), level, payload);
   }
 
@@ -131,7 +135,12 @@ public final class DiskArchive implements LogArchive {
 
   @Override
   public void confirm(LogBlock block) throws IOException, InterruptedException {
-    sender.confirm(block);
+    confirm(block, NO_TERMS);
+  }
+
+  @Override
+  public void confirm(LogBlock block, int copies) throws IOException, InterruptedException {
+    sender.confirm(block, copies == 1);
   }
 
   @Override
@@ -189,11 +198,18 @@ public final class DiskArchive implements LogArchive {
   public Snapshot store(
       BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows)
       throws IOException, InterruptedException {
+    return store(at, level, home, rows, NO_TERMS);
+  }
+
+  @Override
+  public Snapshot store(
+      BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows, int copies)
+      throws IOException, InterruptedException {
     List<Snapshot> before = shelf.list();
     Snapshot snapshot = shelf.write(at, level, rows);
     try {
       List<String> listed = home.map(BlockHome::holders).orElse(List.of());
-      new SnapshotSender(holders, choice).spread(snapshot, listed);
+      new SnapshotSender(holders, choice, copies == 1).spread(snapshot, listed);
       return snapshot;
     } catch (IOException | InterruptedException e) {
       shelf.removeIf(failed -> failed.equals(snapshot) && !before.contains(snapshot));
@@ -257,7 +273,7 @@ public final class DiskArchive implements LogArchive {
     LongestChain found = new DiskSurvey(holders, this::fetchSound).run(cluster);
     // The new history lists only the holders that are here, so a lone one would do from then on.
     List<String> listed = found.last().map(last -> last.home().holders()).orElse(List.of());
-    return choice.suffice(holders.all(), listed)
+    return choice.suffice(holders.all(), listed, false)
         ? found
         : found.withDoubt("later calls would be on one disk, where the holders were " + listed);
   }

@@ -29,20 +29,15 @@ final class HolderChoice {
   private final Peers peers;
   private final HolderDirectory holders;
   private final Clock clock;
-  private final boolean oneCopyWillDo;
+
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
   private volatile Choice last = new Choice(null, List.of());
 
-  HolderChoice(HolderDirectory holders, boolean oneCopyWillDo) {
+  HolderChoice(HolderDirectory holders) {
     this.peers = holders.peers();
     this.holders = holders;
     this.clock = holders.tasks().clock();
-    this.oneCopyWillDo = oneCopyWillDo;
     peers.onChange(failedAtNanos::remove, failedAtNanos::remove);
-  }
-
-  boolean oneCopyWillDo() {
-    return oneCopyWillDo;
   }
 
   /** The node has failed or held a block up. */
@@ -103,7 +98,7 @@ final class HolderChoice {
    * The list for the next block. A node is listed only once it has taken a block, since a blank
    * holder can't say what follows the head. One that is away stays until another replaces it.
    */
-  List<String> next(List<String> listed, Predicate<Member> hasTakenABlock) {
+  List<String> next(List<String> listed, Predicate<Member> hasTakenABlock, boolean oneCopyWillDo) {
     var chosen = new ArrayList<String>();
     wanted(listed).stream()
         .filter(node -> listed.contains(node.id()) || hasTakenABlock.test(node))
@@ -120,7 +115,7 @@ final class HolderChoice {
   }
 
   /** Two machines; two nodes, if all members share one; or the only node that there has been. */
-  boolean suffice(Collection<Member> synced, List<String> listed) {
+  boolean suffice(Collection<Member> synced, List<String> listed, boolean oneCopyWillDo) {
     List<Member> members = holders.all();
     if (Member.differ(members, holders.machine())) {
       return machines(synced) > 1;

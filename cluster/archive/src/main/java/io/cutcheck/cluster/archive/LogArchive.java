@@ -42,12 +42,28 @@ public interface LogArchive {
    */
   LogBlock next(LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload);
 
+  /** The same, under terms that promise so many copies of each run. */
+  default LogBlock next(
+      LogBlock previous, Optional<Snapshot> stored, int level, byte[] payload, int copies) {
+    return next(previous, stored, level, payload);
+  }
+
   /**
    * Makes a block durable that ZooKeeper has chosen. Nobody may see it before this has returned.
    *
    * @throws Diverged if the archive has another block in its slot, or a later one
    */
   void confirm(LogBlock block) throws IOException, InterruptedException;
+
+  /**
+   * The same, by the cluster's terms. Without them it takes two disks, or the only holder's.
+   *
+   * @param copies the most that any node has promised of each run, or 0 if none has. With 1, one
+   *     disk confirms a block if no other can take it
+   */
+  default void confirm(LogBlock block, int copies) throws IOException, InterruptedException {
+    confirm(block);
+  }
 
   /**
    * For a leader that can't be sure that the head has not gone back.
@@ -81,6 +97,13 @@ public interface LogArchive {
    */
   Snapshot store(BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows)
       throws IOException, InterruptedException;
+
+  /** The same, under terms that promise so many copies of each run. */
+  default Snapshot store(
+      BlockId at, int level, Optional<BlockHome> home, SnapshotFile.ContentWriter rows, int copies)
+      throws IOException, InterruptedException {
+    return store(at, level, home, rows);
+  }
 
   /** Fetches and checks the whole snapshot, and only then calls the reader, once. */
   void read(Snapshot snapshot, SnapshotFile.ContentReader rows)

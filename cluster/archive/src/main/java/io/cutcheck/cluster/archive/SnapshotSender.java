@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Has holders fetch a snapshot from this node, and waits until enough have read it back. */
-record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
+record SnapshotSender(HolderDirectory holders, HolderChoice choice, boolean oneCopyWillDo) {
   private static final Duration BETWEEN_ASKING = Duration.ofMillis(100);
   private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
   private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
@@ -32,15 +32,16 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice) {
               .filter(node -> failures.getOrDefault(node.id(), 0) < ATTEMPTS_A_NODE)
               .toList();
       List<Member> targets = choice.spread(willing).limit(AT_ONCE).toList();
-      if (!choice.suffice(targets, listed)) {
-        if (choice.oneCopyWillDo()) {
+      if (!choice.suffice(targets, listed, oneCopyWillDo)) {
+        if (oneCopyWillDo) {
           return;
         }
         break;
       }
       HolderPoll<Boolean> poll = holders.poll(targets, holder -> holder.pull(snapshot, self));
       Map<Member, Boolean> answers = poll.all();
-      if (choice.suffice(answers.keySet().stream().filter(answers::get).toList(), listed)) {
+      if (choice.suffice(
+          answers.keySet().stream().filter(answers::get).toList(), listed, oneCopyWillDo)) {
         return;
       }
       for (var failed : poll.failures()) {

@@ -76,6 +76,7 @@ class HoldersTest {
           nodes.heal(leader);
           assertThat(leader.head.home().holders()).containsExactly("a", "b", "c");
 
+          leader.copies = 1;
           nodes.stop("a", "b");
           leader.archive = nodes.archive("c");
           assertThat(TestRows.load(leader.archive, leader.head)).isEqualTo(leader.rows);
@@ -285,7 +286,7 @@ class HoldersTest {
             .toList();
     try (var tasks = new BackgroundTasks()) {
       var peers = new Peers(new FixedMembership(members.getFirst(), members), null, tasks);
-      var choice = new HolderChoice(new HolderDirectory(peers, tasks, null), false);
+      var choice = new HolderChoice(new HolderDirectory(peers, tasks, null));
       return choice.wanted(List.of()).stream().map(Member::id).toList();
     }
   }

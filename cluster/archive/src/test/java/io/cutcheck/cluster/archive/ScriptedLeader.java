@@ -10,6 +10,10 @@ final class ScriptedLeader {
   final List<Long> rows = new ArrayList<>();
   LogArchive archive;
   LogBlock head;
+
+  /** What the terms promise. */
+  int copies = 3;
+
   private Optional<Snapshot> stored = Optional.empty();
   private long nextValue;
 
@@ -30,11 +34,11 @@ final class ScriptedLeader {
     byte[] payload = TestBlocks.payload(nextValue++);
     return head == null
         ? archive.found(TestBlocks.CLUSTER, Optional.empty(), 1, payload)
-        : archive.next(head, stored, 1, payload);
+        : archive.next(head, stored, 1, payload, copies);
   }
 
   void confirm(LogBlock block) throws IOException, InterruptedException {
-    archive.confirm(block);
+    archive.confirm(block, copies);
     head = block;
     rows.add(TestRows.valueOf(block));
   }
@@ -49,7 +53,8 @@ final class ScriptedLeader {
   /** Stores one, names it in a block, and trims. */
   ScriptedLeader snapshot() throws IOException, InterruptedException {
     stored =
-        Optional.of(archive.store(head.id(), 1, Optional.of(head.home()), TestRows.writer(rows)));
+        Optional.of(
+            archive.store(head.id(), 1, Optional.of(head.home()), TestRows.writer(rows), copies));
     write(1);
     archive.trim(head);
     return this;

@@ -58,6 +58,9 @@ public final class DurableFiles {
         Files.createLink(draft, file);
       } catch (UnsupportedOperationException | FileSystemException noLinks) {
         sync(Files.copy(file, draft));
+        if (Files.mismatch(file, draft) >= 0) {
+          throw new IOException("the disk has damaged a copy of " + file, noLinks);
+        }
       }
       Files.move(draft, name, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -53,18 +54,25 @@ final class ChainWriter {
   /** The rows must be at the head. After a failure they may be behind it. */
   void append(List<Row> changes, int level, Optional<Snapshot> snapshot, Patience patience)
       throws IOException, InterruptedException {
+    int copies = copies();
     for (byte[] payload : BlockPayloads.of(changes)) {
-      LogBlock block = context.archive().next(head.block(), snapshot, level, payload);
+      LogBlock block = context.archive().next(head.block(), snapshot, level, payload, copies);
       choose(block);
-      confirm(block, patience);
+      confirm(block, copies, patience);
       context.replica().apply(block);
     }
   }
 
-  private void confirm(LogBlock block, Patience patience) throws IOException, InterruptedException {
+  /** What the terms in this keeper's rows promise. No node's own flag has a say. */
+  int copies() throws IOException, InterruptedException {
+    return context.replica().read(view -> Terms.read(view.rows()).mostCopies());
+  }
+
+  private void confirm(LogBlock block, int copies, Patience patience)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        context.archive().confirm(block);
+        context.archive().confirm(block, copies);
         return;
       } catch (Diverged e) {
         throw e;

@@ -71,7 +71,7 @@ final class LeaderStart {
           .archive()
           .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);
     }
-    context.archive().confirm(head);
+    context.archive().confirm(head, chain.copies());
     if (!head.id().equals(replica.last())) {
       replica.apply(head);
     }

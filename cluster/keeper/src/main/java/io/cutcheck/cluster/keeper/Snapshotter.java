@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -48,7 +49,8 @@ final class Snapshotter implements AutoCloseable {
             view.at(),
             HistoryTable.level(view.rows()),
             Optional.of(last.home()),
-            out -> RowCodec.writeAll(view.rows(), _ -> true, out));
+            out -> RowCodec.writeAll(view.rows(), _ -> true, out),
+            Terms.read(view.rows()).mostCopies());
   }
 
   private void trim() throws IOException, InterruptedException {

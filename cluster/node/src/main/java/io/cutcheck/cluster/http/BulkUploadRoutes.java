@@ -81,16 +81,16 @@ final class BulkUploadRoutes {
     if (!open.tryAcquire(WAIT_FOR_A_PLACE.toSeconds(), TimeUnit.SECONDS)) {
       throw new Unavailable("this node has too many uploads open");
     }
-    try (TarOfRuns tar = TarOfRuns.open(body.file(), limits)) {
+    try (TarOfRuns tar = body.read(file -> TarOfRuns.open(file, limits))) {
       if (tar.names().isEmpty()) {
-        body.requireSound();
+
         throw unreadable(
             call, batch, 422, "the tar must have one folder for each run, and has none");
       }
       return new BulkUpload(call, batch, tar, intake, scratch, limits.logBytes())
           .answers(lookup, body);
     } catch (RejectedRun e) {
-      body.requireSound();
+
       Problem first = e.problems().getFirst();
       throw unreadable(
           call, batch, first.code() == Problem.Code.TOO_LARGE ? 413 : 422, first.message());

@@ -36,12 +36,16 @@ public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
     boolean force = call.flag("force");
     Optional<String> prefix = call.parameter("accept");
     try (HashedFile body = scratch.spool(call.body(), Long.MAX_VALUE)) {
-      Optional<Path> backup = Optional.of(body.file()).filter(_ -> body.blob().bytes() > 0);
-      if (prefix.isPresent() && (force || backup.isPresent())) {
+      boolean hasBackup = body.blob().bytes() > 0;
+      if (prefix.isPresent() && (force || hasBackup)) {
         throw new HttpProblem(400, "rebuild first, and accept batches once you have seen them");
       }
       call.reply(
-          200, prefix.isPresent() ? accept(call, prefix.get()) : rebuild(call, force, backup));
+          200,
+          prefix.isPresent()
+              ? accept(call, prefix.get())
+              : body.<RebuildResult, InterruptedException, IOException>read(
+                  file -> rebuild(call, force, Optional.of(file).filter(_ -> hasBackup))));
     }
   }
 

@@ -23,6 +23,17 @@ final class RunTars implements Closeable {
   /** Removes the body afterwards. Fails if this disk has changed that at any time. */
   void cutOut(TarOfRuns runs, ReceivedUpload body, ScratchFolder scratch, long mostBytesARun)
       throws IOException {
+    // The index has the body open, so this too is a reading of it. Each tar has its own checksum.
+    body.read(
+        _ -> {
+          cutOut(runs, scratch, mostBytesARun);
+          return null;
+        });
+    body.close();
+  }
+
+  private void cutOut(TarOfRuns runs, ScratchFolder scratch, long mostBytesARun)
+      throws IOException {
     long room = Math.min(MOST_BYTES_IN_MEMORY, mostBytesARun);
     for (String run : runs.names()) {
       if (runs.bytes(run) <= Math.min(room, Pack.MOST_BYTES_A_PART)) {
@@ -34,9 +45,6 @@ final class RunTars implements Closeable {
         tars.put(run, scratch.upload(out -> runs.writeTar(run, out)));
       }
     }
-    // Only now, so that it vouches for all that was read of it. Each tar has its own checksum.
-    body.requireSound();
-    body.close();
   }
 
   /** Null if the run is too large. */

@@ -38,7 +38,7 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
   record Accepted(
       ArrivedUpload upload, byte[] tar, Blob blob, Map<String, String> manifestTags, Trace trace) {
     HashedFile file() throws IOException {
-      return new HashedFile(upload.tar().file(), blob);
+      return upload.tar().hashed();
     }
   }
 

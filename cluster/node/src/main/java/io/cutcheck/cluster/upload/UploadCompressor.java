@@ -6,36 +6,33 @@ import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** Compresses an upload of plain logs before it is stored, since they take six times the space. */
 public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
   /** The file to store, which the caller closes as well as the tar. Computes under this permit. */
   HashedFile storedForm(HashedFile tar, Permit permit) throws IOException, InterruptedException {
-    return TarCompression.isWorthwhile(tar.file()) ? compress(tar, permit) : scratch.duplicate(tar);
+    return tar.read(
+        file ->
+            TarCompression.isWorthwhile(file) ? compress(file, permit) : scratch.duplicate(tar));
   }
 
   /** The same, for a caller that has no permit. */
   HashedFile storedForm(HashedFile tar) throws IOException, InterruptedException {
-    if (!TarCompression.isWorthwhile(tar.file())) {
-      return scratch.duplicate(tar);
-    }
-    try (Permit permit =
-        scheduler.requestToAcknowledge(0, scheduler.cost(tar.blob().bytes() / 4))) {
-      return compress(tar, permit);
-    }
+    return tar.read(
+        file -> {
+          if (!TarCompression.isWorthwhile(file)) {
+            return scratch.duplicate(tar);
+          }
+          try (Permit permit =
+              scheduler.requestToAcknowledge(0, scheduler.cost(tar.blob().bytes() / 4))) {
+            return compress(file, permit);
+          }
+        });
   }
 
-  private HashedFile compress(HashedFile tar, Permit permit)
-      throws IOException, InterruptedException {
+  private HashedFile compress(Path tar, Permit permit) throws IOException, InterruptedException {
     return WaitingClient.compute(
-        permit,
-        () ->
-            scratch.write(
-                out -> {
-                  TarCompression.compress(tar.file(), out, permit::reach);
-                  // The result gets a hash of its own, so no replica could notice damage to its
-                  // source.
-                  tar.requireSound();
-                }));
+        permit, () -> scratch.write(out -> TarCompression.compress(tar, out, permit::reach)));
   }
 }

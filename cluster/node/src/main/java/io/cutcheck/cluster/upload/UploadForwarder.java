@@ -10,7 +10,6 @@ import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.cluster.upload.PeerSelector.Bid;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +61,7 @@ public final class UploadForwarder {
   private final Peers peers;
   private final BackgroundTasks tasks;
   private final ForwardingLoad forwardingLoad;
-  private final Map<String, Path> offered = new ConcurrentHashMap<>();
+  private final Map<String, Download> offered = new ConcurrentHashMap<>();
   private final PeerSelector selector = new PeerSelector();
   private volatile boolean leaving;
 
@@ -91,11 +90,11 @@ public final class UploadForwarder {
 
   /** The tar of an upload that is on offer. */
   public Download offered(String uploadId) throws Unavailable {
-    Path tar = offered.get(uploadId);
+    Download tar = offered.get(uploadId);
     if (tar == null) {
       throw new Unavailable("that upload is no longer on offer");
     }
-    return new Download(tar, in -> in);
+    return tar;
   }
 
   /**
@@ -106,7 +105,7 @@ public final class UploadForwarder {
   Optional<UploadReceipt> pass(
       UploadRequest upload, ReceivedUpload received, long estimate, long cost, LongSupplier backlog)
       throws IOException, InterruptedException {
-    offered.put(uploadId(upload), received.file());
+    offered.put(uploadId(upload), received.download());
     try {
       for (int round = 0; round < ROUNDS && backlog.getAsLong() >= FORWARD_FROM; round++) {
         List<Bid> bids = peers.poll(peers.sample(CHOICES), this::bid);
@@ -152,7 +151,7 @@ public final class UploadForwarder {
             estimate,
             false,
             WaitingClient.patienceLeft().toMillis());
-    offered.put(uploadId(upload), received.file());
+    offered.put(uploadId(upload), received.download());
     try {
       return send(offer, peer);
     } finally {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
@@ -11,10 +12,12 @@ import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.upload.UploadReceipt.Kind;
+import io.cutcheck.cluster.upload.UploadRecorder.Content;
 import io.cutcheck.cluster.upload.UploadRecorder.Logs;
 import io.cutcheck.cluster.upload.UploadValidator.ValidatedRun;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.RunTags;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -22,9 +25,6 @@ import java.util.Optional;
 /**
  * Validates a run and records it. Its first check is then a job like any other, but for the trace,
  * which is handed over in memory.
- *
- * <p>No client repeats an upload that was rejected or in conflict, so those answers are given only
- * if the file still has the bytes that the client sent.
  */
 public record UploadPipeline(
     UploadValidator validator,
@@ -41,21 +41,16 @@ public record UploadPipeline(
   UploadReceipt take(
       UploadRequest upload, HashedFile tar, RunRow found, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    try {
-      if (found != null && !found.isLost()) {
-        return repeat(upload, tar, found);
-      }
-      UploadOutcome outcome = create(upload, tar, found, estimate, queued).orElse(null);
-      if (outcome == null) {
-        return UploadReceipt.of(Kind.CONFLICT);
-      }
-      return outcome.kind() == UploadOutcome.Kind.NAME_TAKEN && !outcome.run().isLost()
-          ? repeat(upload, tar, outcome.run())
-          : acknowledge(outcome, List.of());
-    } catch (RejectedRun rejected) {
-      tar.requireSound();
-      throw rejected;
+    if (found != null && !found.isLost()) {
+      return repeat(upload, tar, found);
     }
+    UploadOutcome outcome = create(upload, tar, found, estimate, queued).orElse(null);
+    if (outcome == null) {
+      return UploadReceipt.of(Kind.CONFLICT);
+    }
+    return outcome.kind() == UploadOutcome.Kind.NAME_TAKEN && !outcome.run().isLost()
+        ? repeat(upload, tar, outcome.run())
+        : acknowledge(outcome, List.of());
   }
 
   /**
@@ -66,17 +61,19 @@ public record UploadPipeline(
       UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
     try (ValidatedRun valid =
-            validator.validate(TraceLoader.logs(upload.run(), tar.file()), estimate, queued);
+            tar.<ValidatedRun, RejectedRun, InterruptedException>read(
+                file ->
+                    validator.validate(TraceLoader.logs(upload.run(), file), estimate, queued));
         Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
       long validatedAt = stages.now();
       UploadOutcome outcome;
       try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
         if (lost != null && !lost.facts().tar().equals(stored.blob())) {
-          stored.requireSound();
           return Optional.empty();
         }
-        var logs = new Logs(tar.blob().hash(), stored, List.of());
+        var logs =
+            new Logs(stored, new Content(tar.blob().hash(), valid.manifestTags(), List.of()));
         outcome = recorder.create(upload, logs, valid.trace(), lost == null ? 0 : lost.id());
       }
       if (outcome.kind() != UploadOutcome.Kind.NAME_TAKEN) {
@@ -93,18 +90,32 @@ public record UploadPipeline(
   private UploadReceipt repeat(UploadRequest upload, HashedFile tar, RunRow run)
       throws RejectedRun, IOException, InterruptedException {
     try (HashedFile stored = compressor.storedForm(tar)) {
-      List<String> warnings = List.of();
-      if (!run.facts().tar().equals(stored.blob())) {
-        RunSource logs = TraceLoader.logs(upload.run(), stored.file());
-        if (!validator.sameLogs(logs, run)) {
-          stored.requireSound();
-          return UploadReceipt.of(Kind.CONFLICT);
-        }
-        warnings = validator.validateRepeat(logs, run);
-      }
-      var logs = new Logs(tar.blob().hash(), stored, warnings);
-      return acknowledge(recorder.repeat(upload, logs, run), warnings);
+      Content content =
+          stored
+              .<Optional<Content>, RejectedRun, InterruptedException>read(
+                  file ->
+                      contentIfSame(
+                          TraceLoader.logs(upload.run(), file), tar.blob(), stored.blob(), run))
+              .orElse(null);
+      return content == null
+          ? UploadReceipt.of(Kind.CONFLICT)
+          : acknowledge(
+              recorder.repeat(upload, new Logs(stored, content), run), content.warnings());
     }
+  }
+
+  /** Empty unless these are the run's logs. */
+  private Optional<Content> contentIfSame(RunSource logs, Blob received, Blob stored, RunRow run)
+      throws RejectedRun, IOException, InterruptedException {
+    List<String> warnings = List.of();
+    if (!run.facts().tar().equals(stored)) {
+      if (!validator.sameLogs(logs, run)) {
+        return Optional.empty();
+      }
+      warnings = validator.validateRepeat(logs, run);
+    }
+    return Optional.of(
+        new Content(received.hash(), RunTags.of(logs, TraceLoader.ADMITTED), warnings));
   }
 
   static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)

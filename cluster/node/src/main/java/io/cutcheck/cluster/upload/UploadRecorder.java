@@ -14,15 +14,12 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.FileName;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.Repacker;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.RunTags;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.util.List;
@@ -40,13 +37,16 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   /**
    * What an upload's tar has shown.
    *
-   * @param receivedHash that of the tar as the client sent it
    * @param stored the form in which it is kept
+   */
+  record Logs(HashedFile stored, Content content) {}
+
+  /**
+   * What the catalog is told of a tar, whether or not it is stored.
+   *
+   * @param receivedHash that of the tar as the client sent it
    * @param warnings those that no report of the run will have
    */
-  record Logs(String receivedHash, HashedFile stored, List<String> warnings) {}
-
-  /** What the catalog is told of a tar, whether or not it is stored. */
   record Content(String receivedHash, Map<String, String> manifestTags, List<String> warnings) {}
 
   /**
@@ -57,7 +57,7 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   UploadOutcome create(UploadRequest upload, Logs logs, Trace trace, long sameAs)
       throws RejectedRun, IOException, InterruptedException {
     RunFacts facts = facts(logs.stored().blob(), trace);
-    var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
+    Content content = logs.content();
     for (int attempt = 1; ; attempt++) {
       StoredFile file =
           store.storeTrace(upload.run(), logs.stored(), Optional.ofNullable(upload.hasBytes()));
@@ -82,7 +82,7 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
     } catch (Unavailable e) {
       confirmed = Repacker.rescue(catalog, store, run, logs.stored()).orElseThrow(() -> e);
     }
-    var content = new Content(logs.receivedHash(), manifestTags(logs), logs.warnings());
+    Content content = logs.content();
     return commit(null, entry(upload, run.id(), null, null, content), confirmed);
   }
 
@@ -93,10 +93,6 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         trace.events().count(),
         trace.memoryBytes(),
         trace.sealed());
-  }
-
-  private static Map<String, String> manifestTags(Logs logs) throws RejectedRun, IOException {
-    return RunTags.of(RunSource.of(logs.stored().file()), TraceLoader.ADMITTED);
   }
 
   RunUpload entry(

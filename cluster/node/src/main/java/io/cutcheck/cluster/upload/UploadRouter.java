@@ -249,12 +249,7 @@ public final class UploadRouter {
 
   private long estimate(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException {
-    try {
-      return pipeline.validator().estimate(RunSource.of(upload.run(), received.file()));
-    } catch (RejectedRun rejected) {
-      received.hashed(); // Fails if it was this node's disk that broke the tar.
-      throw rejected;
-    }
+    return received.read(file -> pipeline.validator().estimate(RunSource.of(upload.run(), file)));
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */

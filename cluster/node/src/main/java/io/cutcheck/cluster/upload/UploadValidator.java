@@ -11,10 +11,12 @@ import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.RunTags;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +26,8 @@ public final class UploadValidator {
   static final long SLACK_BYTES = 32 << 20;
 
   /** A valid run in memory. Closing it gives the memory back. */
-  record ValidatedRun(Trace trace, Permit permit) implements AutoCloseable {
+  record ValidatedRun(Trace trace, Map<String, String> manifestTags, Permit permit)
+      implements AutoCloseable {
     @Override
     public void close() {
       permit.close();
@@ -102,11 +105,12 @@ public final class UploadValidator {
       long admittedAt = stages.end(Stage.WAITING_TO_VALIDATE, requestedAt);
       Trace read = readUnlessStopped(permit, logs, allowed);
       requireRunning(); // Its permit may have been cancelled just as it ended.
+      Map<String, String> tags = RunTags.of(logs, TraceLoader.ADMITTED);
       trace = read;
       stages.end(Stage.VALIDATING, admittedAt);
       speed.recordValidation(scheduler.cost(trace.memoryBytes()), permit.questionTime());
       permit.resize(SLACK_BYTES + trace.memoryBytes());
-      return new ValidatedRun(trace, permit);
+      return new ValidatedRun(trace, tags, permit);
     } finally {
       if (trace == null) {
         permit.close();

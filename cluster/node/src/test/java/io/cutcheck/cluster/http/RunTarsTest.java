@@ -25,10 +25,10 @@ class RunTarsTest {
     TarOfRuns.write(
         List.of(RunSource.ofLogs("r", Map.of("a.jsonl", "{\"set\":{\"k\":12999}}\n"))), sent);
     ReceivedUpload body = scratch.upload(sent::writeTo);
-    try (TarOfRuns runs = TarOfRuns.open(body.file(), Limits.DEFAULT);
+    try (TarOfRuns runs = body.read(file -> TarOfRuns.open(file, Limits.DEFAULT));
         var tars = new RunTars()) {
       Files.writeString(
-          body.file(), sent.toString(ISO_8859_1).replace("12999", "32999"), ISO_8859_1);
+          body.read(file -> file), sent.toString(ISO_8859_1).replace("12999", "32999"), ISO_8859_1);
 
       assertThatThrownBy(() -> tars.cutOut(runs, body, scratch, Long.MAX_VALUE))
           .hasMessageContaining("damaged");

@@ -47,6 +47,14 @@ class DamagedUploadTest {
   }
 
   @Test
+  void logsThatStayValidAreNotJudged() throws Exception {
+    HashedFile sound = tarOf(EVENT);
+    replace(sound, "\"x\":1", "\"x\":0");
+
+    assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> create(sound));
+  }
+
+  @Test
   void compressionDoesNotGiveChangedLogsAHashOfTheirOwn() throws Exception {
     var compressor = new UploadCompressor(scratch, scheduler);
     HashedFile plain = tarOf(EVENT.repeat(300_000));
@@ -68,10 +76,10 @@ class DamagedUploadTest {
               }
             });
 
-    assertThat(written.isSound()).isFalse();
+    assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> written.read(Files::size));
   }
 
-  /** Neither upload gets as far as the parts that are left out. */
+  /** No upload gets as far as the parts that are left out. */
   private void create(HashedFile tar) throws Exception {
     var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
     var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
@@ -98,7 +106,8 @@ class DamagedUploadTest {
   }
 
   private static void replace(HashedFile tar, String text, String damaged) throws IOException {
-    String content = Files.readString(tar.file(), ISO_8859_1);
-    Files.writeString(tar.file(), content.replaceFirst(text, damaged), ISO_8859_1);
+    Path path = tar.read(file -> file);
+    String content = Files.readString(path, ISO_8859_1);
+    Files.writeString(path, content.replaceFirst(text, damaged), ISO_8859_1);
   }
 }

@@ -1,10 +1,12 @@
 package io.cutcheck.cluster.s3;
 
+import io.cutcheck.trace.Gzip;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /**
@@ -15,6 +17,13 @@ final class ContentEncoding {
   private static final String GZIP = "gzip";
   private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** The bytes that came are no sound gzip. */
+  static final class Undecodable extends IOException {
+    Undecodable(String key, Throwable cause) {
+      super(key + " has damaged compression (Content-Encoding: gzip)", cause);
+    }
+  }
 
   private ContentEncoding() {}
 
@@ -44,6 +53,29 @@ final class ContentEncoding {
     }
     byte[] start = in.readNBytes(GZIP_MAGIC.length);
     in.unread(start);
-    return Arrays.equals(start, GZIP_MAGIC) ? new GZIPInputStream(in, BUFFER_BYTES) : in;
+    return Arrays.equals(start, GZIP_MAGIC) ? new Decoder(key, in) : in;
+  }
+
+  /** Any failure is taken for damage. The caller then finds out whether the bytes came whole. */
+  private static final class Decoder extends ProxyInputStream {
+    private final String key;
+
+    Decoder(String key, InputStream compressed) throws Undecodable {
+      super(open(key, compressed));
+      this.key = key;
+    }
+
+    private static InputStream open(String key, InputStream compressed) throws Undecodable {
+      try {
+        return Gzip.open(new BufferedInputStream(compressed, BUFFER_BYTES));
+      } catch (IOException e) {
+        throw new Undecodable(key, e);
+      }
+    }
+
+    @Override
+    protected void handleIOException(IOException e) throws Undecodable {
+      throw new Undecodable(key, e);
+    }
   }
 }

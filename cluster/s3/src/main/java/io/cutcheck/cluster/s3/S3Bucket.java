@@ -34,14 +34,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
@@ -53,6 +56,7 @@ public final class S3Bucket implements Bucket {
   private static final Duration PUT_TIME = Duration.ofSeconds(15);
 
   private static final long LEAST_BYTES_A_SECOND = 1 << 20;
+  private static final int NO_CONTENT = 204;
   private static final int BAD_REQUEST = 400;
   private static final int FORBIDDEN = 403;
   private static final int PRECONDITION_FAILED = 412;
@@ -74,8 +78,18 @@ public final class S3Bucket implements Bucket {
     }
   }
 
-  /** An answer's MD5, size and ETag, and whether its encryption lets that be an MD5. */
-  private record Digested(String md5, long bytes, String tag, boolean plain) {
+  /**
+   * An answer's MD5, size and ETag, whether its encryption lets that be an MD5, and whether it
+   * could be decoded.
+   */
+  private record Digested(String md5, long bytes, String tag, boolean plain, boolean decoded) {
+    boolean hasBytesOf(Digested other) {
+      return md5.equals(other.md5)
+          && bytes == other.bytes
+          && tag.equals(other.tag)
+          && plain == other.plain;
+    }
+
     boolean contradicts(Listed listed) {
       List<String> tags = List.of(tag, listed.tag());
       return listed.bytes() != null && listed.bytes() != bytes
@@ -152,18 +166,38 @@ public final class S3Bucket implements Bucket {
   private void put(String key, RequestBody body, byte[] md5, long bytes, String ifNoneMatch)
       throws IOException {
     Duration limit = PUT_TIME.plusSeconds(bytes / LEAST_BYTES_A_SECOND);
-    call(
-        "write",
-        key,
-        () ->
-            client.putObject(
-                put ->
-                    put.bucket(folder.bucket())
-                        .key(folder.prefix() + key)
-                        .ifNoneMatch(ifNoneMatch)
-                        .contentMD5(Base64.getEncoder().encodeToString(md5))
-                        .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
-                body));
+    PutObjectResponse answer =
+        call(
+            "write",
+            key,
+            () ->
+                client.putObject(
+                    put ->
+                        put.bucket(folder.bucket())
+                            .key(folder.prefix() + key)
+                            .ifNoneMatch(ifNoneMatch)
+                            .contentMD5(Base64.getEncoder().encodeToString(md5))
+                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
+                    body));
+    // The SDK takes any 200 for success, also one with an error document or a gateway's page.
+    String tag = bare(answer.eTag());
+    if (tag.isEmpty() || !tag.equals(HexFormat.of().formatHex(md5)) && hasBody(answer)) {
+      throw unconfirmed("write", key);
+    }
+  }
+
+  private static boolean hasBody(SdkResponse answer) {
+    return answer
+            .sdkHttpResponse()
+            .firstMatchingHeader("Content-Length")
+            .filter(length -> !"0".equals(length))
+            .isPresent()
+        || answer.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isPresent();
+  }
+
+  private Unavailable unconfirmed(String verb, String key) {
+    return new Unavailable(
+        "can't %s %s/%s: the answer does not confirm it".formatted(verb, folder, key));
   }
 
   @Override
@@ -200,10 +234,14 @@ public final class S3Bucket implements Bucket {
           first.isEmpty()
               ? listed.equals(Listed.NOTHING)
               : first.get().md5().equals(listed.tag())
-                  || !first.get().contradicts(listed) && first.equals(digested(key, _ -> null));
+                  || !first.get().contradicts(listed)
+                      && digested(key, _ -> null).filter(first.get()::hasBytesOf).isPresent();
       if (!sound) {
         throw new Unavailable(
             "%s/%s fails its checksum, or has changed while it was read".formatted(folder, key));
+      }
+      if (first.isPresent() && !first.get().decoded()) {
+        throw new ContentEncoding.Undecodable(key, null);
       }
       return Optional.ofNullable(taken.get());
     } finally {
@@ -233,8 +271,12 @@ public final class S3Bucket implements Bucket {
       String key, GetObjectResponse head, SteadyStream in, ObjectReader<?> reader)
       throws IOException {
     var all = new DigestInputStream(in, md5());
+    boolean decoded = true;
     try (InputStream content = ContentEncoding.decoded(key, head, all)) {
       reader.read(content);
+    } catch (ContentEncoding.Undecodable e) {
+      in.requireUnbroken();
+      decoded = false;
     }
     all.transferTo(OutputStream.nullOutputStream());
     boolean plain =
@@ -243,7 +285,7 @@ public final class S3Bucket implements Bucket {
             && (head.serverSideEncryptionAsString() == null
                 || head.serverSideEncryption() == ServerSideEncryption.AES256);
     String md5 = HexFormat.of().formatHex(all.getMessageDigest().digest());
-    return new Digested(md5, in.bytesRead(), bare(head.eTag()), plain);
+    return new Digested(md5, in.bytesRead(), bare(head.eTag()), plain, decoded);
   }
 
   /**
@@ -391,16 +433,32 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public void delete(String key) throws IOException {
-    call(
-        "delete",
+    DeleteObjectResponse answer =
+        call(
+            "delete",
+            key,
+            () ->
+                client.deleteObject(
+                    delete ->
+                        delete
+                            .bucket(folder.bucket())
+                            .key(folder.prefix() + key)
+                            .overrideConfiguration(PROMPTLY)));
+    // A few services answer 200, under which there may also be an error.
+    if (answer.sdkHttpResponse().statusCode() != NO_CONTENT && exists(key)) {
+      throw unconfirmed("delete", key);
+    }
+  }
+
+  private boolean exists(String key) throws IOException {
+    var found = new AtomicBoolean();
+    get(
         key,
-        () ->
-            client.deleteObject(
-                delete ->
-                    delete
-                        .bucket(folder.bucket())
-                        .key(folder.prefix() + key)
-                        .overrideConfiguration(PROMPTLY)));
+        _ -> {
+          found.set(true);
+          return null;
+        });
+    return found.get();
   }
 
   private ListObjectsV2Request.Builder listing(String prefix) {

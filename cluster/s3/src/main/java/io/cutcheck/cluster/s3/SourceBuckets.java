@@ -1,24 +1,22 @@
 package io.cutcheck.cluster.s3;
 
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ScratchFile;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -69,6 +67,18 @@ public final class SourceBuckets {
   public Optional<ReceivedUpload> fetch(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
     requireAllowed(run);
+    try {
+      return fetchTarOrFolder(run, mostBytes);
+    } catch (ContentEncoding.Undecodable e) {
+      RejectedRun rejected =
+          new RejectedRun(List.of(new Problem(Problem.Code.MALFORMED, e.getMessage(), null, 0)));
+      rejected.addSuppressed(e);
+      throw rejected;
+    }
+  }
+
+  private Optional<ReceivedUpload> fetchTarOrFolder(S3Location run, long mostBytes)
+      throws IOException, RejectedRun {
     Optional<ReceivedUpload> tar = Optional.empty();
     if (!run.key().isEmpty()) {
       S3Bucket parent = service.orElseThrow().open(run.parent());
@@ -89,50 +99,55 @@ public final class SourceBuckets {
     if (paths.isEmpty() && bucket.entries(1).isEmpty()) {
       return Optional.empty();
     }
-    Path folder = Files.createDirectory(scratch.newPath());
-    // A key can be any text, so it is never used as a path on this machine.
-    var files = new HashMap<String, Path>();
-    paths.forEach((path, _) -> files.put(path, folder.resolve(Integer.toString(files.size()))));
-    Path tar = scratch.newPath();
+    var files = new ConcurrentHashMap<String, HashedFile>();
     try {
       downloadAll(bucket, paths, files, mostBytes);
       requireSame(bucket, paths, bucket.paths(RunSource::matters, MOST_ENTRIES + 1));
-      try (var out = new BufferedOutputStream(Files.newOutputStream(tar))) {
-        Traces.writeTar(RunSource.ofPaths(run.name(), files), out);
+      ReceivedUpload tar =
+          ScratchFile.readAll(
+              files,
+              logs ->
+                  scratch.upload(out -> Traces.writeTar(RunSource.ofPaths(run.name(), logs), out)));
+      if (tar.bytes() > mostBytes) {
+        tar.close();
+        throw new TooLarge(mostBytes);
       }
-      try (InputStream in = Files.newInputStream(tar)) {
-        return Optional.of(scratch.upload(in, mostBytes));
-      }
+      return Optional.of(tar);
     } finally {
-      Files.deleteIfExists(tar);
-      for (Path file : files.values()) {
-        Files.deleteIfExists(file);
+      for (HashedFile file : files.values()) {
+        file.close();
       }
-      Files.delete(folder);
     }
   }
 
   private void downloadAll(
-      S3Bucket bucket, Map<String, S3Bucket.Listed> listed, Map<String, Path> files, long mostBytes)
+      S3Bucket bucket,
+      Map<String, S3Bucket.Listed> listed,
+      Map<String, HashedFile> files,
+      long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
-    Function<String, Path> download =
+    Function<String, HashedFile> download =
         name -> {
-          try (HashedFile log =
-              bucket
-                  .getChecked(name, listed.get(name), in -> scratch.spool(in, bytesLeft.get()))
-                  .orElseThrow(
-                      () ->
-                          new Unavailable(
-                              bucket.location() + "/" + name + " has just been removed"))) {
+          try {
+            HashedFile log =
+                bucket
+                    .getChecked(name, listed.get(name), in -> scratch.spool(in, bytesLeft.get()))
+                    .orElseThrow(
+                        () ->
+                            new Unavailable(
+                                bucket.location() + "/" + name + " has just been removed"));
+            files.put(name, log);
             bytesLeft.addAndGet(-log.blob().bytes());
-            return Files.move(log.file(), files.get(name));
+            return log;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         };
     try {
-      files.keySet().stream().gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download)).toList();
+      listed.keySet().stream()
+          .gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download))
+          .toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

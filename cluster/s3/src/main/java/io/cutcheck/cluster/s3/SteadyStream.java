@@ -20,6 +20,7 @@ final class SteadyStream extends InputStream {
   private final LongSupplier nanoTime;
   private long nanosLeft = GRACE_NANOS;
   private long bytesRead;
+  private boolean broken;
 
   SteadyStream(InputStream in, LongSupplier nanoTime) {
     this.in = in;
@@ -28,6 +29,13 @@ final class SteadyStream extends InputStream {
 
   long bytesRead() {
     return bytesRead;
+  }
+
+  /** Fails if a read has. */
+  void requireUnbroken() throws Unavailable {
+    if (broken) {
+      throw new Unavailable("the object store's answer broke off, or came too slowly");
+    }
   }
 
   @Override
@@ -39,6 +47,8 @@ final class SteadyStream extends InputStream {
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     long start = nanoTime.getAsLong();
+    requireUnbroken();
+    broken = true;
     int count = in.read(bytes, offset, length);
     bytesRead += Math.max(0, count);
     long earned = Math.max(0, count) * NANOS_A_BYTE - (nanoTime.getAsLong() - start);
@@ -46,6 +56,7 @@ final class SteadyStream extends InputStream {
     if (nanosLeft < 0) {
       throw new Unavailable("the object store sends too slowly");
     }
+    broken = false;
     return count;
   }
 }

@@ -113,7 +113,7 @@ class S3BucketTest {
     S3Location location = S3Location.parse("s3://logs/night/run");
 
     try (ReceivedUpload tar = sources().fetch(location, 1 << 20).orElseThrow()) {
-      assertThat(Traces.read(RunSource.of(tar.file())).events().count()).isEqualTo(3);
+      assertThat(tar.read(file -> Traces.read(RunSource.of(file))).events().count()).isEqualTo(3);
     }
     assertThatThrownBy(() -> sources().fetch(location, 4)).isInstanceOf(TooLarge.class);
     assertThat(scratch).isEmptyDirectory();

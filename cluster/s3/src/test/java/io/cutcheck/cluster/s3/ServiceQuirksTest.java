@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
@@ -48,12 +49,20 @@ class ServiceQuirksTest {
     /** The same, but it decompresses them for a client that does not ask for gzip. */
     TRANSCODES,
     LACKS_CONDITIONS,
-    LOSES_A_RACE
+    LOSES_A_RACE,
+    FAILS_UNDER_200,
+    /** A gateway sends a page of its own, with 200 and the page's ETag. */
+    SENDS_A_PAGE
+  }
+
+  private interface Hook {
+    void execute() throws IOException;
   }
 
   private final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private volatile Trait trait = Trait.NONE;
 
+  private volatile Hook onRequest = () -> {};
   @TempDir private Path folder;
   private HttpServer server;
   private S3Service service;
@@ -87,7 +96,7 @@ class ServiceQuirksTest {
     objects.put("in/tar", LOG);
     assertThat(eventsOf("run")).isEqualTo(2);
     try (ReceivedUpload tar = fetch("tar")) {
-      assertThat(Files.readAllBytes(tar.file())).isEqualTo(LOG);
+      assertThat(tar.content()).isEqualTo(LOG);
     }
   }
 
@@ -122,9 +131,59 @@ class ServiceQuirksTest {
     assertThat(objects.get("in/next")).isEqualTo(LOG);
   }
 
+  @ParameterizedTest
+  @CsvSource({"FAILS_UNDER_200", "SENDS_A_PAGE"})
+  void theStatus200AloneConfirmsNothing(Trait failing) {
+    S3Bucket bucket = service.open(S3Location.parse("s3://logs/in"));
+    objects.put("in/old", LOG);
+    trait = failing;
+
+    assertThatThrownBy(() -> bucket.put("logs", LOG)).isInstanceOf(Unavailable.class);
+    assertThatThrownBy(() -> bucket.putIfAbsent("block", LOG)).isInstanceOf(Unavailable.class);
+    assertThatThrownBy(() -> bucket.delete("old")).isInstanceOf(Unavailable.class);
+  }
+
+  /** In the second member's header, its data, and its checksum. */
+  @ParameterizedTest
+  @CsvSource({"0", "12", "20"})
+  void damageInAnEncodedLogRejectsItsRun(int offset) throws Exception {
+    trait = Trait.STORES_GZIP;
+    var members = new ByteArrayOutputStream();
+    for (int member = 0; member < 2; member++) {
+      try (var out = new GZIPOutputStream(members)) {
+        out.write(LOG);
+      }
+    }
+    byte[] log = members.toByteArray();
+    objects.put("in/run/a.jsonl", log);
+    assertThat(eventsOf("run")).isEqualTo(4);
+
+    log[log.length / 2 + offset] ^= 1;
+
+    assertThatThrownBy(() -> eventsOf("run"))
+        .isInstanceOf(RejectedRun.class)
+        .hasMessageContaining("damaged compression");
+  }
+
+  @Test
+  void aLogThatTheDiskChangesBeforeItIsPackedGivesNoTar() {
+    objects.put("in/run/a.jsonl", LOG);
+    onRequest =
+        () -> {
+          try (var all = Files.walk(folder)) {
+            for (Path log : all.filter(Files::isRegularFile).toList()) {
+              Files.writeString(log, "{}\n  \n");
+            }
+          }
+        };
+
+    assertThatThrownBy(() -> fetch("run")).isInstanceOf(Unavailable.class);
+    assertThat(folder).isEmptyDirectory();
+  }
+
   private int eventsOf(String run) throws Exception {
     try (ReceivedUpload tar = fetch(run)) {
-      return Traces.read(RunSource.of(tar.file())).events().count();
+      return tar.read(file -> Traces.read(RunSource.of(file))).events().count();
     }
   }
 
@@ -138,7 +197,15 @@ class ServiceQuirksTest {
   private void answer(HttpExchange call) throws IOException {
     String query = call.getRequestURI().getQuery();
     String key = call.getRequestURI().getPath().replaceFirst("^/logs/?", "");
-    if ("PUT".equals(call.getRequestMethod())) {
+    onRequest.execute();
+    if (!"GET".equals(call.getRequestMethod())
+        && (trait == Trait.FAILS_UNDER_200 || trait == Trait.SENDS_A_PAGE)) {
+      call.getRequestBody().readAllBytes();
+      if (trait == Trait.SENDS_A_PAGE) {
+        call.getResponseHeaders().add("ETag", "\"5f3a-264\"");
+      }
+      refuse(call, 200, "InternalError");
+    } else if ("PUT".equals(call.getRequestMethod())) {
       put(call, key);
     } else if (query != null && query.contains("list-type")) {
       list(call, query.replaceFirst(".*prefix=([^&]*).*", "$1"), query.contains("type=url"));
@@ -160,6 +227,7 @@ class ServiceQuirksTest {
       refuse(call, 412, "PreconditionFailed");
     } else {
       objects.put(key, body);
+      call.getResponseHeaders().add("ETag", tagOf(body));
       send(call, 200, new byte[0]);
     }
   }

@@ -155,7 +155,7 @@ class WrongSourceTest {
   private String fetch(String run) throws Exception {
     try (ReceivedUpload tar =
         sources.fetch(S3Location.parse("s3://logs/in/" + run), 1 << 20).orElseThrow()) {
-      return Files.readString(tar.file());
+      return tar.read(Files::readString);
     }
   }
 

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * delete that is delayed for any time can't hit a later file. Versions before 3.0 put a file under
  * any number of keys, {@code NAME-TIME-RANDOM}, which a listing finds.
  */
-final class BucketFiles implements Collector.Place {
+final class BucketFiles implements Remover.Place {
   private static final Logger LOG = LoggerFactory.getLogger(BucketFiles.class);
   private static final Pattern OLDER_KEY =
       Pattern.compile("(.*/[0-9a-f]{64})-[0-9a-f]{16}-[0-9a-f]{16}");

@@ -79,7 +79,8 @@ final class BucketStore implements RunStore {
         new BucketMaintenance(
             bucket,
             peers,
-            new Collector(catalog, views, fence, FileTable.BUCKET, files, _ -> false, tasks),
+            new Collector(
+                catalog, fence, new Remover(views, FileTable.BUCKET, files, _ -> false), tasks),
             new BucketSweeper(catalog, views, fence, files, packs, tasks.clock()),
             settings,
             tasks);
@@ -106,7 +107,8 @@ final class BucketStore implements RunStore {
   @Override
   public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException {
-    StoredFile file = store(run, trace.blob(), key -> bucket.put(key, trace.file(), trace.blob()));
+    StoredFile file =
+        store(run, trace.blob(), key -> bucket.put(key, trace.unchecked(), trace.blob()));
     CrashPoint.UPLOAD_KEPT.reach();
     return file;
   }
@@ -156,7 +158,7 @@ final class BucketStore implements RunStore {
     FileRow row = viewOf(file).file();
     if (row.blob().equals(uploaded.blob())) {
       // No delete has been sent for a key that is named.
-      bucket.put(row.name(), uploaded.file(), uploaded.blob());
+      bucket.put(row.name(), uploaded.unchecked(), uploaded.blob());
       if (views.current(row.name()).file() == null) {
         fence.discard(file, row.blob(), List.of(FileTable.BUCKET));
         throw replaced(file);
@@ -173,18 +175,15 @@ final class BucketStore implements RunStore {
   @Override
   public <T> T read(FileSlice slice, CopyReader<T> use) throws IOException {
     try (HashedFile copy = localCopy(slice)) {
-      T result = use.read(copy.file());
-      if (!copy.isSound()) {
-        throw new Unavailable("this node's disk damaged its copy of " + slice.file());
-      }
-      return result;
+      return copy.read(use::read);
     }
   }
 
   @Override
   public <T> T readOnce(FileSlice slice, CopyReader<T> use) throws IOException {
     try (HashedFile copy = localCopy(slice)) {
-      return use.read(copy.file());
+      copy.requireSound();
+      return use.read(copy.unchecked());
     }
   }
 

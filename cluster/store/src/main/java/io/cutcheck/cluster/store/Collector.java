@@ -13,61 +13,29 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Carries out the removal rows of one disk, or of the bucket.
- *
- * <p>It removes a copy only if, in one state of the catalog, the copy has a removal row and is not
- * named, and its stamp is below that state's fence. A later command that names the copy has a stamp
- * at or above that fence, which the copy got before the command was sent. So the state may be of
- * any age.
- */
+/** Has the {@link Remover} carry out the removal rows of one disk, or of the bucket. */
 final class Collector {
-  private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
+
   private static final int REMOVED_AT_ONCE = 16;
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
   private static final Duration WHILE_WAITING = Duration.ofSeconds(1);
   private static final Duration WHILE_IDLE = Duration.ofSeconds(15);
 
-  /** Where the copies are. */
-  interface Place {
-    /** The highest stamp with which the copy was stored or confirmed, or a higher one. */
-    long stamp(FileName file);
-
-    /** Unless its stamp is, at that very moment, at or above the fence. True if it is gone. */
-    boolean remove(FileName file, long fence) throws IOException;
-  }
-
-  /** Asked before a copy goes whose file is still in use on other nodes. */
-  interface SecondLook {
-    boolean isSpare(FileRow file) throws InterruptedException;
-  }
-
   private final Catalog catalog;
   private final ViewReader views;
   private final Fence fence;
   private final String holder;
-  private final Place place;
-  private final SecondLook secondLook;
+  private final Remover remover;
   private final BackgroundTasks tasks;
   private final Semaphore changes = new Semaphore(0);
 
-  Collector(
-      Catalog catalog,
-      ViewReader views,
-      Fence fence,
-      String holder,
-      Place place,
-      SecondLook secondLook,
-      BackgroundTasks tasks) {
+  Collector(Catalog catalog, Fence fence, Remover remover, BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.views = views;
+    this.views = remover.views();
     this.fence = fence;
-    this.holder = holder;
-    this.place = place;
-    this.secondLook = secondLook;
+    this.holder = remover.holder();
+    this.remover = remover;
     this.tasks = tasks;
   }
 
@@ -129,24 +97,15 @@ final class Collector {
         removal -> {
           FileName file = FileName.parse(removal.file());
           FileRow row = page.named().get(removal.file());
-          if (row != null && (row.replicas().isEmpty() || row.replicas().contains(holder))) {
+          long stamp = remover.place().stamp(file);
+          if (remover.isNamed(row)) {
             done.add(removal);
-          } else if (place.stamp(file) >= page.fence()) {
-            leastFenced.accumulateAndGet(place.stamp(file), Math::min);
-          } else if ((row == null || secondLook.isSpare(row)) && remove(file, page.fence())) {
+          } else if (stamp >= page.fence()) {
+            leastFenced.accumulateAndGet(stamp, Math::min);
+          } else if (remover.remove(file, row, page.storeId(), page.fence())) {
             done.add(removal);
           }
         });
     return List.copyOf(done);
-  }
-
-  /** One that can't be removed must not keep the others. */
-  private boolean remove(FileName file, long below) {
-    try {
-      return place.remove(file, below);
-    } catch (IOException e) {
-      LOG.debug("can't remove {} now", file, e);
-      return false;
-    }
   }
 }

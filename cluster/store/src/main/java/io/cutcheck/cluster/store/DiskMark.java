@@ -17,10 +17,12 @@ final class DiskMark implements ViewReader.Owner {
 
   private final Path store;
   private final RunFolders folders;
+  private final SetAsideFolder setAside;
   private final ReentrantLock lock = new ReentrantLock();
   private volatile String marked;
 
-  DiskMark(Path store, RunFolders folders) {
+  DiskMark(Path store, RunFolders folders, SetAsideFolder setAside) {
+    this.setAside = setAside;
     this.store = store;
     this.folders = folders;
   }
@@ -39,7 +41,7 @@ final class DiskMark implements ViewReader.Owner {
               .map(id -> store.resolve(PREFIX + id))
               .filter(file -> !file.equals(mark))
               .toList();
-      if (!others.isEmpty() && folders.runs() > 0) {
+      if (!others.isEmpty() && runs() > 0) {
         throw foreign();
       }
       if (!storeId.isEmpty()) {
@@ -66,7 +68,7 @@ final class DiskMark implements ViewReader.Owner {
   }
 
   List<String> ownersOfRuns() throws IOException {
-    return folders.runs() > 0 ? ids() : List.of();
+    return runs() > 0 ? ids() : List.of();
   }
 
   @Override
@@ -89,6 +91,21 @@ final class DiskMark implements ViewReader.Owner {
     }
   }
 
+  /** A volume may be mounted, or a copy put back, under a running node. */
+  void requireNoOther() throws IOException {
+    if (!ids().stream().allMatch(id -> id.equals(marked))) {
+      throw foreign();
+    }
+  }
+
+  /** Those count too that are set aside, can't be read now, or were put here since the start. */
+  private long runs() throws IOException {
+    return folders.runs() > 0
+        ? folders.runs()
+        : setAside.count()
+            + DurableFiles.list(folders.root()).stream().filter(Files::isDirectory).count();
+  }
+
   boolean isMade() {
     return marked != null;
   }
@@ -100,11 +117,11 @@ final class DiskMark implements ViewReader.Owner {
         && Files.isDirectory(folders.root());
   }
 
-  private ForeignCatalog foreign() {
+  private ForeignCatalog foreign() throws IOException {
     return new ForeignCatalog(
         store
             + " holds "
-            + folders.runs()
+            + runs()
             + " runs of another catalog than this cluster's. Nothing is removed. If the catalog was"
             + " lost, start all nodes and run \"cutcheck cluster rebuild --server URL\". If this"
             + " node has joined the wrong cluster, correct its --keepers or --zookeeper. To give"

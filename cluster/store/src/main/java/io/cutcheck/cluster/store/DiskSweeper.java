@@ -1,20 +1,26 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Holds the disk against the catalog, and sets the {@link Strays} aside, under the same fence as a
  * removal. They are deleted a retention time later. Those of versions before 3.0 never are, since
- * no history tells whether they were acknowledged.
+ * no history tells whether they were acknowledged. A copy of a file that the catalog has on other
+ * nodes is no stray, but one of the {@link SpareCopies}.
  */
 final class DiskSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSweeper.class);
@@ -25,23 +31,21 @@ final class DiskSweeper {
   private final Catalog catalog;
   private final ViewReader views;
   private final Fence fence;
-  private final String node;
+  private final Remover remover;
+  private final SpareCopies spares;
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
   private volatile int runsSetAside;
+  private boolean keptSpare;
 
   DiskSweeper(
-      Catalog catalog,
-      ViewReader views,
-      Fence fence,
-      String node,
-      LocalReplicas disk,
-      BackgroundTasks tasks) {
+      Catalog catalog, Fence fence, Remover remover, SpareCopies spares, BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.views = views;
+    this.views = remover.views();
     this.fence = fence;
-    this.node = node;
-    this.disk = disk;
+    this.remover = remover;
+    this.spares = spares;
+    this.disk = spares.holders().disk();
     this.tasks = tasks;
   }
 
@@ -52,12 +56,13 @@ final class DiskSweeper {
         Duration.ofSeconds(1),
         () -> {
           if (disk.mark().isMade()) {
+            keptSpare = false;
             sweep();
             Duration rest =
                 views
                     .peers()
                     .slowPace(SHORTEST_REST)
-                    .plus(REST_A_RUN.multipliedBy(disk.folders().runs()));
+                    .plus(REST_A_RUN.multipliedBy(keptSpare ? 0 : disk.folders().runs()));
             tasks.clock().sleep(Collections.min(List.of(rest, longestRest)));
           }
         });
@@ -68,93 +73,104 @@ final class DiskSweeper {
   }
 
   private void sweep() throws IOException, InterruptedException {
-    var page = new ArrayList<FileName>();
-    var unfenced = new ArrayList<FileName>();
-    disk.folders()
-        .forEachRun(
-            files -> {
-              page.addAll(files);
-              if (page.size() >= Strays.PAGE) {
-                putAside(page).stream()
-                    .limit(MOST_UNFENCED - unfenced.size())
-                    .forEach(unfenced::add);
-                page.clear();
-              }
-            });
-    unfenced.addAll(putAside(page));
-    expire();
+    var page = new LinkedHashSet<FileName>();
+    var unfenced = new LinkedHashSet<FileName>();
+    RunFolders.Visitor paging =
+        files -> {
+          page.addAll(files);
+          if (page.size() >= Strays.PAGE) {
+            judge(List.copyOf(page), unfenced);
+            page.clear();
+          }
+        };
+    disk.folders().forEachRun(paging);
+    for (String run : disk.setAside().runs()) {
+      paging.visit(disk.setAside().of(run).stream().map(Aside::file).toList());
+    }
+    judge(List.copyOf(page), unfenced);
+    runsSetAside = disk.setAside().count();
     if (!unfenced.isEmpty()) {
       // Most of them are just being written, and are named by then.
       tasks.clock().sleep(Fence.LAG.multipliedBy(2));
-      long stamp = putAside(unfenced).stream().mapToLong(disk::stamp).min().orElse(Long.MAX_VALUE);
-      if (fence.raiseAbove(stamp)) {
-        putAside(unfenced);
+      var left = new LinkedHashSet<FileName>();
+      judge(List.copyOf(unfenced), left);
+      if (fence.raiseAbove(left.stream().mapToLong(disk::stamp).min().orElse(Long.MAX_VALUE))) {
+        judge(List.copyOf(left), left);
       }
-      expire();
+      runsSetAside = disk.setAside().count();
     }
     disk.folders().recount();
   }
 
-  /** Returns the strays that a command could still name. */
-  private List<FileName> putAside(List<FileName> files) throws IOException {
-    var unfenced = new ArrayList<FileName>();
+  /** Notes those that are kept only because a command could still name them. */
+  private void judge(List<FileName> files, Set<FileName> unfenced)
+      throws IOException, InterruptedException {
     for (int from = 0; from < files.size(); from += Strays.PAGE) {
-      Strays strays = strays(files.subList(from, Math.min(files.size(), from + Strays.PAGE)));
-      for (FileName file : strays.files()) {
-        if (disk.uncheckedPart(file).isEmpty()) {
-          continue; // It has been named, replaced and removed since it was listed.
-        }
-        try {
-          if (disk.putAside(file, strays.fence(), strays.clock())) {
-            LOG.info("the catalog does not know {} on this node; it is set aside", file);
-          } else {
-            unfenced.add(file);
-          }
-        } catch (IOException e) {
-          LOG.warn("can't set {} aside: {}", file, e.toString());
-        }
+      List<FileName> page =
+          List.copyOf(files.subList(from, Math.min(files.size(), from + Strays.PAGE)));
+      Strays strays = catalog.readRecent(new Strays.Read(remover.holder(), page));
+      if (strays.spare() == null) {
+        keptSpare = true;
+        continue;
       }
-    }
-    return unfenced;
-  }
-
-  private void expire() throws IOException {
-    int left = 0;
-    for (String run : disk.setAside().runs()) {
-      List<Aside> all = disk.setAside().of(run);
-      List<Aside> dated = all.stream().filter(it -> !it.file().hasOlderForm()).toList();
-      int deleted = 0;
-      for (int from = 0; from < dated.size(); from += Strays.PAGE) {
-        deleted += expire(dated.subList(from, Math.min(dated.size(), from + Strays.PAGE)));
-      }
-      left += deleted < all.size() ? 1 : 0;
-    }
-    runsSetAside = left;
-  }
-
-  private int expire(List<Aside> some) throws IOException {
-    Strays strays = strays(some.stream().map(Aside::file).toList());
-    int deleted = 0;
-    for (Aside aside : some) {
-      boolean due =
-          strays.retention() != null
-              && strays.clock() - aside.since() > strays.retention().toMillis()
-              && strays.files().contains(aside.file());
-      // Under the lock, since it may just be taken back. Once it is here, its stamp guards nothing.
-      if (due
-          && disk.stamps()
-              .ifBelow(aside.file(), Long.MAX_VALUE, () -> disk.setAside().delete(aside))) {
-        deleted++;
-      }
-    }
-    return deleted;
-  }
-
-  private Strays strays(List<FileName> files) throws IOException {
-    Strays strays = catalog.readRecent(new Strays.Read(node, List.copyOf(files)));
-    if (!strays.files().isEmpty()) {
       views.requireStore(strays.storeId());
+      var waiting = new ArrayList<FileName>();
+      for (FileRow row : strays.spare()) {
+        FileName file = FileName.parse(row.name());
+        if (!remover.remove(file, row, strays.storeId(), strays.fence())) {
+          keptSpare = true;
+          waiting.add(file);
+        }
+      }
+      for (FileName file : strays.files()) {
+        boolean waits =
+            disk.uncheckedPart(file).isPresent()
+                ? !putAside(file, strays)
+                : isDue(file, strays)
+                    && !remover.remove(file, null, strays.storeId(), strays.fence());
+        if (waits) {
+          waiting.add(file);
+        }
+      }
+      waiting.stream()
+          .filter(file -> disk.stamp(file) >= strays.fence())
+          .limit(MOST_UNFENCED - unfenced.size())
+          .forEach(unfenced::add);
     }
-    return strays;
+  }
+
+  private boolean putAside(FileName file, Strays strays) {
+    try {
+      if (disk.putAside(file, strays.fence(), strays.clock())) {
+        LOG.info("the catalog does not know {}; it is set aside", file);
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.warn("can't set {} aside: {}", file, e.toString());
+    }
+    return false;
+  }
+
+  private boolean isDue(FileName file, Strays strays) throws IOException, InterruptedException {
+    List<Aside> copies = disk.setAside().of(file);
+    return strays.retention() != null
+        && !file.hasOlderForm()
+        && !copies.isEmpty()
+        && copies.stream()
+            .allMatch(it -> strays.clock() - it.since() > strays.retention().toMillis())
+        && !mayBeSuccessor(file);
+  }
+
+  /** A restored catalog may name only the pack that this one has replaced, in the same folder. */
+  private boolean mayBeSuccessor(FileName file) throws IOException, InterruptedException {
+    if (file.run().startsWith(StoredFile.PACK)) {
+      String folder = FileName.RUNS + "/" + file.run() + "/";
+      for (FileRow row : catalog.readRecent(new FilePage.Read(FileTable.BUCKET, folder)).files()) {
+        if (row.name().startsWith(folder) && !spares.isConfirmed(row)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

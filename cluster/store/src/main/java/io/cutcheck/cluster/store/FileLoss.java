@@ -12,13 +12,14 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides what becomes of a file that no replica has confirmed. It is lost only if every replica
- * has denied it for a while, or was drained while it was down, and no other member has a copy
- * either. For a report whose logs are in reach, a majority will do.
+ * has denied it for a while, or was drained while it was down, and every other member denies it
+ * too. For a report whose logs are in reach, a majority will do.
  */
 record FileLoss(
     Catalog catalog, Holders holders, RepairQueue repairs, Repacker packs, BackgroundTasks tasks) {
@@ -29,7 +30,7 @@ record FileLoss(
 
   private static final Duration PATIENCE_IF_GIVEN_UP = Duration.ofMinutes(1);
   private static final Duration PATIENCE_IF_RECOMPUTABLE = Duration.ofSeconds(1);
-  private static final int MOST_SEARCHED = 64;
+
   private static final int ASKED_AT_ONCE = 16;
 
   /** What the search has come to. */
@@ -72,16 +73,21 @@ record FileLoss(
         recomputable
             ? PATIENCE_IF_RECOMPUTABLE
             : probe.denying().isEmpty() ? PATIENCE_IF_GIVEN_UP : PATIENCE;
-    if (denied && !recomputable && packs.salvage(row)) {
+    // Replicas that are away may never return, as after a restore under other names.
+    if (allAnswered && !recomputable && packs.salvage(row)) {
       return new Lost();
     }
     Duration deniedFor = repairs.denied(file, denied);
     if (!denied || !replaced && deniedFor.compareTo(patience) < 0) {
       return new Undecided();
     }
-    List<String> others = othersWith(file, view);
+    var unsure = new AtomicBoolean();
+    List<String> others = othersWith(file, view, unsure);
     if (!others.isEmpty()) {
       return new Found(others);
+    }
+    if (unsure.get() && !recomputable) {
+      return new Undecided();
     }
     if (catalog.execute(new LoseFile(row))) {
       LOG.warn(
@@ -102,9 +108,9 @@ record FileLoss(
   }
 
   /** A catalog that was forced back may have forgotten where a copy went. */
-  private List<String> othersWith(FileName file, StoreView view) throws Unavailable {
-    List<Member> members =
-        Peers.rank(file.run(), holders.peers().all()).stream().limit(MOST_SEARCHED).toList();
+  private List<String> othersWith(FileName file, StoreView view, AtomicBoolean unsure)
+      throws Unavailable {
+    List<Member> members = Peers.rank(file.run(), holders.peers().all());
     var look = Hold.look(view.file());
     var found = new CopyOnWriteArrayList<String>();
     SideBySide.forEach(
@@ -113,10 +119,14 @@ record FileLoss(
         members,
         node -> {
           try {
-            if (holders.ask(node, look).copy() == Hold.Copy.HERE) {
+            Hold.Copy copy = holders.ask(node, look).copy();
+            if (copy == Hold.Copy.HERE) {
               found.add(node.id());
+            } else if (copy == Hold.Copy.IN_DOUBT) {
+              unsure.set(true);
             }
           } catch (IOException e) {
+            unsure.set(true);
             LOG.debug("{} does not say whether it has {}", node.id(), file, e);
           }
         });

@@ -1,27 +1,75 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A scratch file with its SHA-256. Closing it deletes it; a copy that the store has taken stays.
  */
-public record HashedFile(Path file, Blob blob) implements Closeable {
-  /** Whether the file still has the bytes that were hashed. */
-  public boolean isSound() throws IOException {
-    return Sha256.of(file).equals(blob);
+public final class HashedFile extends ScratchFile {
+  private final Path file;
+  private final Blob blob;
+
+  /** Shared by all names of one file. */
+  private final AtomicBoolean syncHasFailed;
+
+  HashedFile(Path file, Blob blob) {
+    this(file, blob, new AtomicBoolean());
   }
 
-  /** Call it after reading the file, before relying on what was read. */
-  public void requireSound() throws IOException {
-    if (!isSound()) {
-      throw new Unavailable("this node's disk has damaged the upload; send it again");
+  HashedFile(Path file, Blob blob, AtomicBoolean syncHasFailed) {
+    this.file = file;
+    this.blob = blob;
+    this.syncHasFailed = syncHasFailed;
+  }
+
+  public Blob blob() {
+    return blob;
+  }
+
+  /** A small one's bytes, if they are still those that were hashed. */
+  byte[] content() throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    if (!Sha256.of(content).equals(blob)) {
+      throw damaged();
     }
+    return content;
+  }
+
+  HashedFile linkAs(Path name) throws IOException {
+    DurableFiles.link(file, name);
+    return new HashedFile(name, blob, syncHasFailed);
+  }
+
+  /** Returns once it may count as a copy: it is synced, and has been read back. */
+  void makeDurable() throws IOException {
+    try {
+      DurableFiles.sync(file);
+    } catch (IOException e) {
+      syncHasFailed.set(true);
+      throw e;
+    }
+    // After a failed sync the kernel may drop the pages and report success the next time.
+    if (syncHasFailed.get()) {
+      throw new Unavailable("this node's disk has failed to sync a file; send the call again");
+    }
+    requireSound();
+  }
+
+  @Override
+  Path unchecked() {
+    return file;
+  }
+
+  @Override
+  boolean isSound() throws IOException {
+    return Sha256.of(file).equals(blob);
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's copies: adding them, finding out whether they are sound, and removing them. */
-final class LocalReplicas implements Collector.Place {
+final class LocalReplicas implements Remover.Place {
   private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
   /** Until then, a file that can't be read may well be sound. */
@@ -49,7 +49,7 @@ final class LocalReplicas implements Collector.Place {
     this.clock = clock;
     folders = new RunFolders(store, clock);
     setAside = new SetAsideFolder(store);
-    mark = new DiskMark(store, folders);
+    mark = new DiskMark(store, folders, setAside);
   }
 
   RunFolders folders() {
@@ -68,7 +68,10 @@ final class LocalReplicas implements Collector.Place {
     return stamps;
   }
 
-  /** Adds the scratch file, which its owner may then delete. Returns once it is all synced. */
+  /**
+   * Adds the scratch file, which its owner may then delete. Returns once it is synced and read
+   * back.
+   */
   void keep(FileName file, HashedFile spool, long stamp) throws IOException {
     keep(Map.of(file, spool), stamp);
   }
@@ -82,13 +85,7 @@ final class LocalReplicas implements Collector.Place {
         activity.during(
             spool.blob().bytes(),
             () -> {
-              // After a failed sync the kernel may drop the pages and report success the next time.
-              try {
-                sync(spool.file());
-              } catch (IOException e) {
-                spool.close();
-                throw e;
-              }
+              spool.makeDurable();
               return null;
             });
       }
@@ -106,7 +103,8 @@ final class LocalReplicas implements Collector.Place {
 
   private void link(Map<FileName, HashedFile> synced) throws IOException {
     for (var file : synced.entrySet()) {
-      stamps.exclusively(file.getKey(), () -> folders.add(file.getKey(), file.getValue().file()));
+      stamps.exclusively(
+          file.getKey(), () -> folders.add(file.getKey(), file.getValue().unchecked()));
     }
     syncFolders(synced.keySet());
     synced.forEach(
@@ -209,6 +207,11 @@ final class LocalReplicas implements Collector.Place {
     return Optional.of(folders.path(file)).filter(Files::exists);
   }
 
+  /** Sound or not, in use or set aside. */
+  boolean hasAnyCopy(FileName file) throws IOException {
+    return !Files.notExists(folders.path(file)) || !setAside.of(file).isEmpty();
+  }
+
   @Override
   public long stamp(FileName file) {
     return stamps.of(file);
@@ -234,6 +237,7 @@ final class LocalReplicas implements Collector.Place {
   }
 
   private void take(FileName file, Optional<Path> target) throws IOException {
+    mark.requireNoOther();
     folders.take(file, target);
     forgetFaults(file);
     // That log knows a file by its hash, which a writer's second attempt shares with its first.

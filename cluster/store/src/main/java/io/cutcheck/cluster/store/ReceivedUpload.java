@@ -2,23 +2,25 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
-import java.io.Closeable;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A client's tar, not hashed yet: that is left to the node which keeps it. Until then a checksum,
  * taken as the bytes came in, guards them. It is in the scratch folder, or else in memory until its
  * file is first asked for. Closing it removes the file.
  */
-public final class ReceivedUpload implements Closeable {
+public final class ReceivedUpload extends ScratchFile {
   private final long bytes;
   private final long checksum;
   private final byte[] held;
   private final ScratchFolder scratch;
+  private final AtomicBoolean syncHasFailed = new AtomicBoolean();
   private Path file;
 
   ReceivedUpload(Path file, long bytes, long checksum) {
@@ -37,7 +39,8 @@ public final class ReceivedUpload implements Closeable {
     checksum = ChecksumInputStream.of(tar);
   }
 
-  public Path file() throws IOException {
+  @Override
+  Path unchecked() throws IOException {
     if (file == null) {
       file = scratch.upload(out -> out.write(held)).file;
     }
@@ -59,20 +62,25 @@ public final class ReceivedUpload implements Closeable {
 
   /** The same file, with its hash. */
   public HashedFile hashed() throws IOException {
-    try (InputStream in = Files.newInputStream(file())) {
+    try (InputStream in = Files.newInputStream(unchecked())) {
       var checked = new ChecksumInputStream(in);
       Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
       checked.require(bytes, checksum);
-      return new HashedFile(file, blob);
+      return new HashedFile(file, blob, syncHasFailed);
     }
   }
 
-  /** Fails unless the file still has what the client sent. */
-  public void requireSound() throws IOException {
-    try (InputStream in = Files.newInputStream(file())) {
+  /** For a peer, which holds it against the {@link #checksum} in {@link ScratchFolder#passedOn}. */
+  public PeerEndpoint.Download download() throws IOException {
+    return new PeerEndpoint.Download(unchecked(), in -> in);
+  }
+
+  @Override
+  boolean isSound() throws IOException {
+    try (InputStream in = Files.newInputStream(unchecked())) {
       var checked = new ChecksumInputStream(in);
-      Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
-      checked.require(bytes, checksum);
+      return Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE) == bytes
+          && checked.checksum() == checksum;
     }
   }
 

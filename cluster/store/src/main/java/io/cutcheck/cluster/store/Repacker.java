@@ -12,11 +12,9 @@ import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -144,12 +142,8 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     if (Slices.isWhole(run.logs()) || !run.logs().blob().equals(uploaded.blob())) {
       return Optional.empty();
     }
-    byte[] logs = Files.readAllBytes(uploaded.file());
-    if (!Sha256.of(logs).equals(uploaded.blob())) {
-      return Optional.empty();
-    }
     var pack = new Pack();
-    pack.add(logs, uploaded.blob());
+    pack.add(uploaded.content(), uploaded.blob());
     return Optional.of(succeed(catalog, store, run.logs().file(), pack).getFirst());
   }
 

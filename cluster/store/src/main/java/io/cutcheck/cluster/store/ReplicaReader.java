@@ -36,11 +36,7 @@ record ReplicaReader(
       }
     }
     try (HashedFile copy = fetch(slice, Slices.toScratch(slice, scratch))) {
-      T result = reader.read(copy.file());
-      if (!copy.isSound()) {
-        throw new Unavailable("this node's disk damaged its copy of " + file.run());
-      }
-      return result;
+      return copy.read(reader::read);
     }
   }
 
@@ -51,7 +47,8 @@ record ReplicaReader(
       return reader.read(local.get());
     }
     try (HashedFile copy = fetch(slice, Slices.toScratch(slice, scratch))) {
-      return reader.read(copy.file());
+      copy.requireSound();
+      return reader.read(copy.unchecked());
     }
   }
 

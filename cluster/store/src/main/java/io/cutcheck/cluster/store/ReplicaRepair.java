@@ -166,7 +166,10 @@ record ReplicaRepair(
               .sorted(Comparator.comparing(node -> !has(node)))
               .toList();
       boolean full = row.replicas().size() >= wanted;
-      List<Member> candidates = newcomers(ReplicaPlacement.candidates(peers, file.run(), staying));
+      List<Member> candidates =
+          newcomers(ReplicaPlacement.candidates(peers, file.run(), staying)).stream()
+              .sorted(Comparator.comparing(node -> !hasSpare(node)))
+              .toList();
       if (candidates.isEmpty()) {
         boolean allHave = probe.sound().size() == peers.live(row.replicas()).size();
         return allHave ? State.AWAITING_NODES : State.LACKING;
@@ -274,6 +277,11 @@ record ReplicaRepair(
       return nodes.stream()
           .filter(node -> !row.replicas().contains(node.id()) && !view.drains(node.id()))
           .toList();
+    }
+
+    /** A disk that has come back under a new name keeps its files, which then need not move. */
+    private boolean hasSpare(Member node) {
+      return peers.isSelf(node.id()) && holders.disk().seemsSound(file, row.blob());
     }
 
     private boolean has(String node) {

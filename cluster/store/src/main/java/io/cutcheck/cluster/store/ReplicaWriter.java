@@ -11,7 +11,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -167,7 +166,7 @@ final class ReplicaWriter {
     var enclosed = new ArrayList<Hold.Enclosed>();
     for (var file : files.entrySet()) {
 
-      enclosed.add(new Hold.Enclosed(file.getKey(), Files.readAllBytes(file.getValue().file())));
+      enclosed.add(new Hold.Enclosed(file.getKey(), file.getValue().content()));
     }
     return enclosed;
   }

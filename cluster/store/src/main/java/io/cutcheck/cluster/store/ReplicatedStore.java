@@ -43,6 +43,7 @@ final class ReplicatedStore implements RunStore {
   private final ReplicaReader reader;
   private final Survey survey;
   private final StoreMaintenance maintenance;
+  private final Collector collector;
   private final DiskSweeper sweeper;
 
   ReplicatedStore(
@@ -73,7 +74,10 @@ final class ReplicatedStore implements RunStore {
         new ReplicaRepair(
             catalog, holders, terms, loss, settings.repairAfter(), new AtomicInteger());
     maintenance = new StoreMaintenance(views, survey, repair, tasks);
-    sweeper = new DiskSweeper(catalog, views, fence, self, disk, tasks);
+    var spares = new SpareCopies(holders, repairs);
+    var remover = new Remover(views, self, disk, spares);
+    collector = new Collector(catalog, fence, remover, tasks);
+    sweeper = new DiskSweeper(catalog, fence, remover, spares, tasks);
   }
 
   @Override
@@ -93,8 +97,7 @@ final class ReplicatedStore implements RunStore {
     fence.start();
     maintenance.start();
     new Repacker(catalog, this, peers, tasks).start();
-    var moved = new MovedCopies(holders, repairs);
-    new Collector(catalog, views, fence, peers.self().id(), disk, moved, tasks).start(() -> true);
+    collector.start(() -> true);
     sweeper.start(settings.retention().dividedBy(4));
   }
 

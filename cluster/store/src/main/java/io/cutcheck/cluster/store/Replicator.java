@@ -36,7 +36,7 @@ record Replicator(
    * Asks the first nodes, and one more for each that fails or dawdles.
    *
    * @param cluster the nodes by whose machines and zones the majority is judged
-   * @param justKept whether this node has just written the file, and so need not read it through
+   * @param justKept whether this node has just written the file and read it back
    * @param touched takes every node that is asked, also if this fails
    * @return the replicas, those that have confirmed first
    */

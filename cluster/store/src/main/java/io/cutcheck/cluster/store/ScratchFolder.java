@@ -39,12 +39,12 @@ public final class ScratchFolder {
           "spool-[0-9]+|cutcheck-[0-9]+\\.spill|\\.[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{8}");
 
   /** Writes a file's content. */
-  public interface Writer {
-    void write(OutputStream out) throws IOException;
+  public interface Writer<E extends Exception> {
+    void write(OutputStream out) throws IOException, E;
   }
 
-  private interface Filler<T> {
-    T fill(Path file, OutputStream out) throws IOException;
+  private interface Filler<T, E extends Exception> {
+    T fill(Path file, OutputStream out) throws IOException, E;
   }
 
   private final Path folder;
@@ -118,8 +118,8 @@ public final class ScratchFolder {
         });
   }
 
-  /** The same, for a run that is cut out of a larger upload. */
-  public ReceivedUpload upload(Writer writer) throws IOException {
+  /** The same, for a run that is packed here, or cut out of a larger upload. */
+  public <E extends Exception> ReceivedUpload upload(Writer<E> writer) throws IOException, E {
     return fill(
         reserveBytes - reserveBytes / 4,
         (file, out) -> {
@@ -151,7 +151,7 @@ public final class ScratchFolder {
   }
 
   /** Takes in another form of a new run. */
-  public HashedFile write(Writer writer) throws IOException {
+  public HashedFile write(Writer<IOException> writer) throws IOException {
     return fill(
         reserveBytes / 2,
         (file, out) -> {
@@ -163,9 +163,7 @@ public final class ScratchFolder {
 
   /** The same file under a second name, so that each can be closed by itself. */
   public HashedFile duplicate(HashedFile original) throws IOException {
-    Path file = newPath();
-    DurableFiles.link(original.file(), file);
-    return new HashedFile(file, original.blob());
+    return original.linkAs(newPath());
   }
 
   /** Until the result is closed, this node may become a replica of the run without fetching it. */
@@ -178,22 +176,23 @@ public final class ScratchFolder {
   Optional<HashedFile> borrow(String run, Blob wanted) {
     ReceivedUpload upload = lent.get(run);
     try {
-      return upload != null
-              && upload.bytes() == wanted.bytes()
-              && upload.hashed().blob().equals(wanted)
-          ? Optional.of(duplicate(new HashedFile(upload.file(), wanted)))
-          : Optional.empty();
+      if (upload == null || upload.bytes() != wanted.bytes()) {
+        return Optional.empty();
+      }
+      HashedFile file = upload.hashed();
+      return file.blob().equals(wanted) ? Optional.of(duplicate(file)) : Optional.empty();
     } catch (IOException damagedOrGone) {
       return Optional.empty();
     }
   }
 
   /** A name in this folder that nothing has yet. */
-  public Path newPath() {
+  private Path newPath() {
     return folder.resolve("spool-" + names.incrementAndGet());
   }
 
-  private <T> T fill(long keepFree, Filler<T> filler) throws IOException {
+  private <T, E extends Exception> T fill(long keepFree, Filler<T, E> filler)
+      throws IOException, E {
     Path file = newPath();
     boolean filled = false;
     try {

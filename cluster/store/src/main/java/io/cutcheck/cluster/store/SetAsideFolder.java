@@ -42,6 +42,15 @@ final class SetAsideFolder {
         .toList();
   }
 
+  /** How many runs have a copy here. */
+  int count() throws IOException {
+    int count = 0;
+    for (String run : runs()) {
+      count += of(run).isEmpty() ? 0 : 1;
+    }
+    return count;
+  }
+
   List<Aside> of(String run) throws IOException {
     var found = new ArrayList<Aside>();
     for (Path path : DurableFiles.list(root.resolve(run))) {

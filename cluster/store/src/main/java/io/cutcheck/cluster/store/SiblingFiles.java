@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
 record SiblingFiles(Peers peers, LocalReplicas disk) {
   private static final Logger LOG = LoggerFactory.getLogger(SiblingFiles.class);
   private static final String PATH = "/peer/siblings/";
-  private static final int MOST_MEMBERS = 64;
 
   /** Answers with the file at that place among them, or beyond the last with nothing. */
   PeerEndpoint endpoint() {
@@ -27,7 +26,7 @@ record SiblingFiles(Peers peers, LocalReplicas disk) {
   }
 
   void search(FileName file, Predicate<byte[]> hasEnough) {
-    for (Member node : Peers.rank(file.run(), peers.all()).stream().limit(MOST_MEMBERS).toList()) {
+    for (Member node : Peers.rank(file.run(), peers.all())) {
       try {
         byte[] sibling;
         for (int place = 0; (sibling = on(node, file, place)).length > 0; place++) {

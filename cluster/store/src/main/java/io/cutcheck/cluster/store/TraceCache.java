@@ -60,7 +60,7 @@ final class TraceCache {
     try {
       file.close();
     } catch (IOException e) {
-      LOG.warn("can't remove {}: {}", file.file(), e.toString());
+      LOG.warn("can't remove {}: {}", file.unchecked(), e.toString());
     }
   }
 }

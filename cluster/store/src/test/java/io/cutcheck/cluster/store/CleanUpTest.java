@@ -223,7 +223,8 @@ class CleanUpTest {
                                   Long.MAX_VALUE,
                                   it.clock(),
                                   it.retention(),
-                                  it.files())
+                                  it.files(),
+                                  it.spare())
                               : answer;
                         }
                       });

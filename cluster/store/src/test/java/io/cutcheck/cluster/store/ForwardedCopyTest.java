@@ -35,7 +35,7 @@ class ForwardedCopyTest {
                 var tar =
                     stores.of(owner).scratch().spool(new ByteArrayInputStream(TAR), TAR.length)) {
               if (!sound) {
-                Files.write(received.file(), new byte[] {1, 2, 4});
+                Files.write(received.unchecked(), new byte[] {1, 2, 4});
               }
               List<String> replicas =
                   owner.call(

@@ -35,7 +35,7 @@ class ReceivedUploadTest {
     assertThat(arrival.hashed().blob()).isEqualTo(Sha256.of(sent));
     HashedFile passed = passOn(sent);
     assertThat(passed.blob()).isEqualTo(Sha256.of(sent));
-    assertThat(passed.file()).hasBinaryContent(sent);
+    assertThat(passed.unchecked()).hasBinaryContent(sent);
   }
 
   @Test
@@ -47,7 +47,7 @@ class ReceivedUploadTest {
             flipped(sent.length - 1),
             Arrays.copyOf(sent, sent.length - 1),
             Arrays.copyOf(sent, sent.length + 1))) {
-      Files.write(arrival.file(), damaged);
+      Files.write(arrival.unchecked(), damaged);
       assertThatIOException().isThrownBy(arrival::hashed).isNotInstanceOf(TooLarge.class);
       assertThatIOException().isThrownBy(() -> passOn(damaged));
       assertThat(peer.folder()).isEmptyDirectory();

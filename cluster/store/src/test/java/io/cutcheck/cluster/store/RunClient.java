@@ -18,6 +18,7 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -235,6 +236,10 @@ final class RunClient {
   CheckRow check(String check) {
     long id = row().orElseThrow().id();
     return stores.catalog().inspect(rows -> CheckTable.CHECKS.get(rows, id, check)).orElseThrow();
+  }
+
+  void pin() throws Unavailable {
+    stores.catalog().execute(new Pin(Call.at(stores.catalog().position()), name, true));
   }
 
   void delete() throws InterruptedException {

@@ -49,6 +49,11 @@ public record Terms(
     return TERMS.get(rows, "").orElse(NONE);
   }
 
+  /** The most copies of each run that a node has promised, or 0 if none has. */
+  public int mostCopies() {
+    return (int) copies.stream().mapToLong(Promise::value).max().orElse(0);
+  }
+
   /** For a watch. */
   public static Key key() {
     return TERMS.key();
