@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-security</artifactId>
     </dependency>
     <dependency>

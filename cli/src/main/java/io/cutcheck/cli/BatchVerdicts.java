@@ -40,7 +40,7 @@ record BatchVerdicts(
       return Optional.of(first.shortfall().message());
     }
     if (first.inDoubt()) {
-      return Optional.of("a forced rebuild may have lost runs of it");
+      return Optional.of("a forced rebuild, or a version before 2.1, may have lost runs of it");
     }
     int unnamed = first.rejections() - first.rejected().size();
     return unnamed > 0

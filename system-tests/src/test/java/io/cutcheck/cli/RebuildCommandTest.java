@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.MachineMemory;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.testkit.TestS3;
@@ -289,6 +290,32 @@ class RebuildCommandTest {
       cluster.awaitReady(0);
       assertThat(api.get("/v1/runs/kept/logs").is(200).bytes()).isEqualTo(tar(true));
       assertThat(job.call().exit()).isZero();
+    }
+  }
+
+  @Test
+  void aWholeFolderThatIsPutBackWithoutARebootIsNotServed() throws Exception {
+    Assumptions.assumeTrue(MachineMemory.exists());
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Machine node = cluster.node(0);
+      cluster.api(0).put("/v1/runs/good", tar(false)).is(201);
+      Path heard = node.data().resolve("heard");
+      Eventually.holds("a position", () -> Files.exists(heard));
+      node.kill();
+      Path old = node.copyDisk();
+      node.start();
+      cluster.awaitReady(0);
+      cluster.api(0).put("/v1/runs/bad", tar(true)).is(201);
+      for (int syncs = 0; syncs < 2; syncs++) {
+        byte[] before = Files.readAllBytes(heard);
+        Eventually.holds("a later one", () -> !Arrays.equals(before, Files.readAllBytes(heard)));
+      }
+      node.kill();
+      Files.move(node.data(), folder.resolve("lost"));
+      Files.move(old, node.data());
+      node.start();
+      awaitAdvice(cluster.api(0));
+      cluster.api(0).get("/v1/runs/bad").is(503);
     }
   }
 

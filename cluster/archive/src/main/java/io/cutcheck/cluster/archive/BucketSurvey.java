@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 
 /**
  * Finds the longest chain in a bucket. Gets find it. A listing only raises doubts, about objects
- * that lie beyond a lost one, and a get checks each.
+ * that lie beyond its end. If a get denies such an object, nothing tells which of the two is right.
  */
 final class BucketSurvey {
   /** Four of a living cluster's ticks. */
@@ -43,14 +44,15 @@ final class BucketSurvey {
     stray.ifPresent(
         slot ->
             doubts.add(
-                "%s lies beyond a lost or damaged object"
+                "the bucket lists %s, but denies it, or has lost or damaged an object before it"
                     .formatted(BucketKeys.block(slot.generation(), slot.position()))));
     if (cluster.isPresent()
         && chain.last().filter(last -> last.id().cluster() != cluster.getAsLong()).isPresent()) {
       doubts.add(log.bucket().location() + " holds the catalog of another cluster");
     }
     long highest = Math.max(chain.highest(), stray.map(Slot::position).orElse(0L));
-    return new LongestChain(chain.snapshot(), chain.last(), highest, List.copyOf(doubts), Set.of());
+    return new LongestChain(
+        chain.snapshot(), chain.last(), highest, List.copyOf(doubts), Map.of(), Set.of());
   }
 
   /** The pointers are read last, since a block may be missing only because it was trimmed. */
@@ -101,11 +103,11 @@ final class BucketSurvey {
             BucketWriter.generationOf(last.get()).pointers() < pointers
                 || isBreak(generation, last.get());
         List<String> doubts = broken ? List.of("the log breaks after " + last.get()) : List.of();
-        return new LongestChain(start, last, end, doubts, Set.of());
+        return new LongestChain(start, last, end, doubts, Map.of(), Set.of());
       }
     }
     String doubt = log.bucket().location() + " has no unbroken chain";
-    return new LongestChain(left, Optional.empty(), 0, List.of(doubt), Set.of());
+    return new LongestChain(left, Optional.empty(), 0, List.of(doubt), Map.of(), Set.of());
   }
 
   /** Whether the next slot is damaged, or it is empty and the one after it is not. */
@@ -144,8 +146,7 @@ final class BucketSurvey {
                         }));
     for (var last : lasts.tailMap(generation, true).reversed().entrySet()) {
       long harmless = last.getKey() == generation ? end : firsts.get(last.getKey());
-      if (last.getValue() > harmless
-          && log.exists(BucketKeys.block(last.getKey(), last.getValue()))) {
+      if (last.getValue() > harmless) {
         return Optional.of(new Slot(last.getKey(), last.getValue()));
       }
     }

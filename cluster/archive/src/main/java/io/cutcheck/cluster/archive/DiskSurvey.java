@@ -29,6 +29,7 @@ final class DiskSurvey {
   private final SnapshotSource snapshots;
   private final Map<String, Inventory> answers = new TreeMap<>();
   private final List<String> doubts = new ArrayList<>();
+  private final Map<String, Long> clusterOfDoubt = new TreeMap<>();
 
   /** The last block of every range, the highest first, and the nodes on which it ends one. */
   private final Map<BlockId, SortedSet<String>> ends =
@@ -50,6 +51,14 @@ final class DiskSurvey {
     disks
         .values()
         .removeIf(disk -> !last.isFirst() && disk.newestOf(last.id().cluster()).isEmpty());
+    // Nothing is written beyond the last block that was chosen, so no power cut leaves such damage.
+    disks
+        .values()
+        .removeIf(
+            disk ->
+                disk.damage().stream()
+                    .anyMatch(
+                        it -> it.cluster() == last.id().cluster() && it.first() > last.position()));
     var silent = new ArrayList<>(listed);
     silent.removeIf(node -> disks.remove(node) != null);
     // One that has another id now answers for the holder that it was, but for no second.
@@ -57,7 +66,12 @@ final class DiskSurvey {
       renamed.names().stream().filter(silent::contains).findFirst().ifPresent(silent::remove);
     }
     return silent.size() > 1 || silent.size() == listed.size()
-        ? Optional.of("of the holders " + listed + ", " + silent + " are away or blank")
+        ? Optional.of(
+            "of the holders "
+                + listed
+                + ", "
+                + silent
+                + " are away or blank, or their logs end in damage")
         : Optional.empty();
   }
 
@@ -91,6 +105,8 @@ final class DiskSurvey {
         Optional<Set<BlockId>> passed = replay(start, tip, tips);
         if (passed.isPresent()) {
           tips.forEach(other -> doubtBranch(other, start.at(), tip, passed.get()));
+          // These can't tell what followed, so they count as silent.
+          answers.values().removeIf(disk -> disk.mayHaveLostBeyond(tip.id()));
           whyUnsure(tip, answers).ifPresent(why -> doubts.add("the chain may be short: " + why));
           return result(start.snapshot(), Optional.of(tip), highest);
         }
@@ -123,7 +139,7 @@ final class DiskSurvey {
     var answered = new HashSet<List<String>>();
     answers.forEach(
         (id, disk) -> answered.add(Stream.concat(Stream.of(id), disk.names().stream()).toList()));
-    return new LongestChain(snapshot, last, highest, List.copyOf(doubts), answered);
+    return new LongestChain(snapshot, last, highest, List.copyOf(doubts), clusterOfDoubt, answered);
   }
 
   private void note(Member node, Inventory inventory, OptionalLong cluster) {
@@ -176,6 +192,7 @@ final class DiskSurvey {
     SortedSet<String> nodes = ends.get(tip.id());
     if (tip.id().cluster() != last.id().cluster()) {
       doubts.add(nodes + " hold the catalog of another cluster, up to " + tip);
+      clusterOfDoubt.put(doubts.getLast(), tip.id().cluster());
     } else if (tip.position() > last.position()) {
       doubts.add("the chain may be short: %s on %s lies beyond a gap".formatted(tip, nodes));
     } else if (tip.position() > start.position() && !passed.contains(tip.id())) {

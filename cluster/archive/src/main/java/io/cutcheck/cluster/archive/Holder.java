@@ -3,6 +3,7 @@ package io.cutcheck.cluster.archive;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** What can be asked of the archive on a node's disk. Every node has one, listed or not. */
@@ -25,8 +26,25 @@ interface Holder {
   /** An unbroken chain, from the successor of one block to another. */
   record Range(BlockId after, BlockId last) {}
 
-  /** All that a disk has, of any cluster. */
-  record Inventory(List<Range> ranges, List<Snapshot> snapshots, List<String> names) {
+  /** Bytes that are no sound block. They may have been any of these positions, both included. */
+  record Damage(long cluster, long first, long last) {}
+
+  /**
+   * All that a disk has, of any cluster.
+   *
+   * @param damage that which lies beyond the disk's newest block of its cluster
+   */
+  record Inventory(
+      List<Range> ranges, List<Snapshot> snapshots, List<String> names, List<Damage> damage) {
+    public Inventory {
+      damage = Objects.requireNonNullElse(damage, List.of());
+    }
+
+    /** Whether the disk can't tell that it never had a later block. */
+    boolean mayHaveLostBeyond(BlockId id) {
+      return damage.stream().anyMatch(it -> it.cluster == id.cluster() && it.last > id.position());
+    }
+
     Optional<BlockId> newestOf(long cluster) {
       return ranges.stream()
           .map(Range::last)

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -30,6 +32,9 @@ final class HolderLog {
   /** Only what has been synced. Replaced as a whole, so that readers never wait for a sync. */
   private volatile List<Stretch> stretches = List.of();
 
+  /** By segment, what follows its last sound block. */
+  private final Map<Path, Holder.Damage> damage = new ConcurrentSkipListMap<>();
+
   /** The stretch that new blocks may extend, or null. */
   private Stretch tail;
 
@@ -44,6 +49,13 @@ final class HolderLog {
 
   List<Stretch> stretches() {
     return stretches;
+  }
+
+  /** Damage counts until a leader has given this disk a block for that slot, or a later one. */
+  List<Holder.Damage> damageAtEnds() {
+    return damage.values().stream()
+        .filter(it -> it.first() > newest(it.cluster()).map(BlockId::position).orElse(0L))
+        .toList();
   }
 
   Optional<BlockId> newest(long cluster) {
@@ -147,19 +159,26 @@ final class HolderLog {
     writing.lock();
     try {
       List<Stretch> sound = List.of();
+      Optional<Holder.Damage> rest = Optional.empty();
       try {
         sound = Segments.scan(file);
+        rest = Segments.damageAfter(file, sound);
         if (sound.size() != 1 || sound.getFirst().end() != Files.size(file)) {
           LOG.info("{} has a torn or damaged part; what is needed is fetched again", file);
         }
       } catch (NoSuchFileException e) {
         LOG.debug("{} has gone", file);
+        boolean wasTrimmed =
+            !damage.containsKey(file) && stretches.stream().noneMatch(it -> it.file().equals(file));
+        rest = wasTrimmed ? Optional.empty() : Optional.of(Segments.wholeOf(file));
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()) {
           throw e;
         }
         LOG.warn("{} can't be read, and is fetched again: {}", file, e.toString());
+        rest = Optional.of(Segments.wholeOf(file));
       }
+      rest.ifPresentOrElse(found -> damage.put(file, found), () -> damage.remove(file));
       replace(file, sound);
       if (tail != null && tail.file().equals(file)) {
         tail = null;
@@ -188,6 +207,7 @@ final class HolderLog {
             && stretches.stream()
                 .noneMatch(each -> each.file().equals(file) && each.last().position() >= kept)) {
           replace(file, List.of());
+          damage.remove(file);
           Files.deleteIfExists(file);
         }
       } finally {

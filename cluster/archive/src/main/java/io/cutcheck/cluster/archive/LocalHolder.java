@@ -72,7 +72,7 @@ final class LocalHolder implements Holder {
 
   @Override
   public Inventory inventory() throws IOException {
-    return new Inventory(ancestry.ranges(), shelf.list(), names.all());
+    return new Inventory(ancestry.ranges(), shelf.list(), names.all(), log.damageAtEnds());
   }
 
   @Override

@@ -28,6 +28,7 @@ final class Segments {
 
   private static final int LARGEST_BYTES = 4 * FULL_BYTES;
   private static final int HEADER_BYTES = 8;
+  private static final int LEAST_RECORD_BYTES = HEADER_BYTES + BlockId.HASH_BYTES;
 
   private Segments() {}
 
@@ -123,6 +124,39 @@ final class Segments {
       offset += recordBytes(block);
     }
     return found;
+  }
+
+  /**
+   * What follows the sound stretches of a file, if anything does. A write that a crash has torn
+   * looks like a confirmed one that was damaged or cut later.
+   */
+  static Optional<Holder.Damage> damageAfter(Path file, List<Stretch> sound) throws IOException {
+    int end = sound.isEmpty() ? 0 : sound.getLast().end();
+    long bytes = Files.size(file) - end;
+    if (bytes == 0 && !sound.isEmpty()) {
+      return Optional.empty();
+    }
+    Holder.Damage whole = wholeOf(file);
+    long first = sound.isEmpty() ? whole.first() : sound.getLast().last().position() + 1;
+    long more = lengthAt(file, end) + HEADER_BYTES >= bytes ? 0 : bytes / LEAST_RECORD_BYTES;
+    return Optional.of(new Holder.Damage(whole.cluster(), first, first + more));
+  }
+
+  /** All that a file may have had, by its name. */
+  static Holder.Damage wholeOf(Path file) {
+    String[] parts = file.getFileName().toString().split("-");
+    return new Holder.Damage(
+        Long.parseUnsignedLong(parts[0], 16), Long.parseLong(parts[1]), Long.MAX_VALUE);
+  }
+
+  /** What a sound header says there, or else zero. */
+  private static long lengthAt(Path file, int offset) throws IOException {
+    try (var in = Files.newInputStream(file)) {
+      in.skipNBytes(offset);
+      ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(in.readNBytes(HEADER_BYTES), HEADER_BYTES));
+      int length = header.getInt();
+      return header.getInt() == check(nameBytes(file), offset, length) ? length : 0;
+    }
   }
 
   private static Optional<LogBlock> recordAt(ByteBuffer bytes, int at, byte[] name, int offset) {

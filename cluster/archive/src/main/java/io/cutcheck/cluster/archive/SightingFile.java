@@ -1,11 +1,16 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.DurableFiles;
+import io.cutcheck.cluster.common.MachineMemory;
+import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -17,11 +22,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the newest {@link Sighting} of this node, and syncs it every 5 s if it has changed. The
  * first of a cluster is synced at once: without it, this node's archive passes for a restored copy.
+ *
+ * <p>A second copy in the {@link MachineMemory} lets the node know better than its folder, if that
+ * is put back to an earlier state without a reboot.
  */
 public final class SightingFile {
   private static final Logger LOG = LoggerFactory.getLogger(SightingFile.class);
   private static final Duration SYNC_EVERY = Duration.ofSeconds(5);
   private static final int FIELD_BYTES = 3 * Long.BYTES;
+
+  private static final String MEMORY_PREFIX = "cutcheck-heard-";
+  private static final Duration KEPT_IN_MEMORY = Duration.ofDays(7);
 
   private final Path file;
   private final AtomicReference<Sighting> newest;
@@ -37,6 +48,7 @@ public final class SightingFile {
   /** A damaged file counts as none, like that of a node with a new disk. */
   public static SightingFile open(Path file, BackgroundTasks tasks) throws IOException {
     var sightings = new SightingFile(file, Files.exists(file) ? read(file) : null);
+    sightings.recall();
     tasks.repeat(
         "syncing the newest position",
         Duration.ZERO,
@@ -79,6 +91,44 @@ public final class SightingFile {
       Path written = file.resolveSibling(file.getFileName() + ".new");
       DurableFiles.publish(Files.write(written, bytes.array()), file);
       synced = now;
+      memorize(bytes.array());
+    }
+  }
+
+  /** Empty for a simulated disk. */
+  private Optional<Path> inMemory() {
+    String folder =
+        Sha256.of(file.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8)).hash();
+    return Optional.of(MachineMemory.folder().resolve(MEMORY_PREFIX + folder))
+        .filter(
+            copy -> copy.getFileSystem().equals(file.getFileSystem()) && MachineMemory.exists());
+  }
+
+  private void memorize(byte[] bytes) throws IOException {
+    if (inMemory().orElse(null) instanceof Path copy && Files.isWritable(copy.getParent())) {
+      Path draft = Files.createTempFile(copy.getParent(), MEMORY_PREFIX, null);
+      try {
+        Files.move(Files.write(draft, bytes), copy, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+    }
+  }
+
+  /** Only for the folder's own cluster, since emptying a folder is the way to begin afresh. */
+  private void recall() {
+    try {
+      if (inMemory().orElse(null) instanceof Path copy) {
+        if (synced != null
+            && MachineMemory.isOurs(copy)
+            && read(copy) instanceof Sighting later
+            && later.cluster() == synced.cluster()) {
+          hear(later);
+        }
+        MachineMemory.removeBefore(MEMORY_PREFIX, Clock.SYSTEM.now().minus(KEPT_IN_MEMORY));
+      }
+    } catch (IOException e) {
+      LOG.debug("this machine's memory has no position", e);
     }
   }
 

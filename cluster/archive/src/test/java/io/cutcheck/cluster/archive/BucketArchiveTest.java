@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -287,6 +288,27 @@ class BucketArchiveTest {
           assertThat(chain.snapshot()).contains(leader.head.snapshots().getFirst());
           assertThat(chain.last()).isEmpty();
           assertThat(chain.doubts()).isNotEmpty();
+        });
+  }
+
+  @Test
+  void aBlockThatIsListedAndDeniedIsDoubted() {
+    withLeader(
+        true,
+        leader -> {
+          String last = keys("log/").getLast();
+          byte[] block = bucket.objects().get(last);
+          BucketArchive misled =
+              open(
+                  (verb, _, _) -> {
+                    if ("LIST".equals(verb)) {
+                      bucket.objects().put(last, block);
+                    } else {
+                      bucket.objects().remove(last);
+                    }
+                  });
+          assertThat(misled.survey(ANY).doubts()).singleElement().asString().contains(last);
+          assertFinds(leader);
         });
   }
 

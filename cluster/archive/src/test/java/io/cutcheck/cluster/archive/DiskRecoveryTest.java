@@ -8,11 +8,14 @@ import io.cutcheck.cluster.common.Unavailable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A head that has gone back is noticed, and a rebuild finds the chain or says why it may not. */
 @Isolated
@@ -269,6 +272,38 @@ class DiskRecoveryTest {
           assertThat(chain.last()).contains(beforeGap);
           assertThat(chain.highest()).isEqualTo(9);
           assertThat(chain.doubts()).singleElement().asString().contains("beyond a gap");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "cut", "zeroed"})
+  void aLogThatEndsInDamageCannotTellWhatFollowsButStopsNoStartFromItsHead(String how) {
+    playMany(
+        1,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, 1, "a");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          ScriptedLeader stale = leader.fork(null);
+          Path file = nodes.disks.get("a").files().getFirst();
+          int end = (int) Files.size(file);
+          leader.write(1);
+          byte[] bytes = Files.readAllBytes(file);
+          switch (how) {
+            case "flipped" -> bytes[bytes.length - 40] ^= 1;
+            case "cut" -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
+            default -> Arrays.fill(bytes, end, bytes.length, (byte) 0);
+          }
+          Files.write(file, bytes);
+          stale.archive = leader.archive = nodes.start("a");
+
+          assertThat(leader.archive.survey(ANY).doubts())
+              .singleElement()
+              .asString()
+              .contains("damage");
+          assertThatThrownBy(() -> requireNothingAfter(stale)).isInstanceOf(Unavailable.class);
+          requireNothingAfter(leader);
+          leader.archive.confirm(leader.head);
+          assertThat(nodes.start("a").survey(ANY).doubts()).isEmpty();
         });
   }
 

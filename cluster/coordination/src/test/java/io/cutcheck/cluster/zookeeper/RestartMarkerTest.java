@@ -3,6 +3,7 @@ package io.cutcheck.cluster.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutcheck.cluster.common.MachineMemory;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ class RestartMarkerTest {
 
   @BeforeAll
   static void needLinux() {
-    assumeTrue(RestartMarker.machineHasMemoryFolder());
+    assumeTrue(MachineMemory.exists());
   }
 
   @Test

@@ -72,7 +72,8 @@ final class BatchTally {
     if (rest.inDoubt()) {
       accumulator.addWithout(
           Kind.UNCHECKED,
-          "a forced rebuild may have lost runs of this batch; see cluster rebuild --accept",
+          "a forced rebuild, or a version before 2.1, may have lost runs of this batch; see cluster"
+              + " rebuild --accept",
           DOUBTED);
     }
   }

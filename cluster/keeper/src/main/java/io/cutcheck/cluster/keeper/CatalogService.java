@@ -274,9 +274,10 @@ public final class CatalogService implements AutoCloseable {
 
   private LogCall.Sightings sightings(StoreMarks marks) throws IOException {
     Stream<Sighting> own = Stream.of(heard.caller().heard(), context.keeper().heard());
+    List<Sighting> relayed = context.reminders().received();
     return new LogCall.Sightings(
-        Stream.concat(own.filter(Objects::nonNull), context.reminders().received().stream())
-            .toList(),
+        Stream.concat(own.filter(Objects::nonNull), relayed.stream()).toList(),
+        relayed.size(),
         heard.caller().clusterHere(),
         marks.storeIds());
   }

@@ -107,12 +107,17 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   /**
    * What a node knows of catalogs.
    *
+   * @param relayed how many, at the end of all, it has only from other nodes' reminders
    * @param clusterHere as in a {@link Caller}
    * @param storeIds those of the catalogs whose runs lie on its disk
    */
-  record Sightings(List<Sighting> all, long clusterHere, List<String> storeIds) {
+  record Sightings(List<Sighting> all, int relayed, long clusterHere, List<String> storeIds) {
     Sightings {
       storeIds = Objects.requireNonNullElse(storeIds, List.of());
+    }
+
+    boolean remembers(long cluster) {
+      return all.subList(0, all.size() - relayed).stream().anyMatch(it -> it.cluster() == cluster);
     }
   }
 

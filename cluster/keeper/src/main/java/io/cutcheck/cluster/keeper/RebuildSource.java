@@ -8,6 +8,7 @@ import io.cutcheck.cluster.archive.LongestChain;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What is left of a catalog, and every reason to fear that it lacks an acknowledged call. */
@@ -159,30 +159,41 @@ final class RebuildSource {
       doubts.add("ZooKeeper has " + head + ", but the archive ends with " + view.at());
     }
     WentBack.among(sightings, view).ifPresent(evidence -> doubts.add(evidence.getMessage()));
-    List<String> silent = chain.silentAmong(MemberDuty.listed(view.rows()));
-    if (home instanceof BlockHome.Holders && silent.size() > 1) {
-      doubts.add(silent + " were members and do not answer, and any two may have a later block");
-    }
+    List<Long> former = FormerClusters.read(view.rows()).ids();
+    doubts.removeIf(
+        doubt -> chain.clusterOfDoubt().get(doubt) instanceof Long id && former.contains(id));
     if (home instanceof BlockHome.Holders) {
-      doubtCopies(view.at().cluster(), home.holders());
+      doubtWitnesses(view, home.holders());
     }
   }
 
   /**
-   * A restored archive looks whole, though it ends when it was copied. It shows only by lying on a
-   * node that has heard nothing of its cluster, so such a holder counts as silent.
+   * Any members may have stood in for the holders, so those that can't tell must be too few to have
+   * confirmed a block. A node that has heard nothing of the cluster can't: its disk is new, or its
+   * archive is a restored copy, which looks whole though it ends when it was copied.
    */
-  private void doubtCopies(long cluster, List<String> holders) {
-    Predicate<String> remembers =
-        node ->
-            sightings.get(node) instanceof LogCall.Sightings shown
-                && shown.all().stream().anyMatch(heard -> heard.cluster() == cluster);
-    List<String> unsure = chain.answeredOnlyBy(remembers).silentAmong(holders);
-    if ((unsure.size() > 1 || unsure.size() == holders.size())
-        && !unsure.equals(chain.silentAmong(holders))) {
+  private void doubtWitnesses(CatalogView view, List<String> holders) {
+    long cluster = view.at().cluster();
+    LongestChain told =
+        chain.answeredOnlyBy(
+            node ->
+                sightings.get(node) instanceof LogCall.Sightings shown && shown.remembers(cluster));
+    List<String> members =
+        Stream.concat(holders.stream(), MemberDuty.listed(view.rows()).stream())
+            .distinct()
+            .toList();
+    List<String> unsure = told.silentAmong(members);
+    boolean oneConfirms =
+        Terms.read(view.rows()).copies().stream()
+                .mapToLong(Terms.Promise::value)
+                .max()
+                .orElse(holders.size())
+            == 1;
+    if (unsure.size() >= (oneConfirms ? 1 : 2) || unsure.containsAll(holders)) {
       doubts.add(
-          "of the holders %s, %s are away or blank, or their archives are restored copies"
-              .formatted(holders, unsure));
+          unsure
+              + " were members, and may have had a later block, but are away, blank or damaged, or"
+              + " their archives are restored copies");
     }
   }
 

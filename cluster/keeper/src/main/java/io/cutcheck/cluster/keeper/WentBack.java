@@ -27,7 +27,8 @@ final class WentBack extends IOException {
   /** What a caller knows that the rows don't account for. */
   static Optional<WentBack> shownBy(LogCall.Caller caller, CatalogView view) {
     List<Sighting> heard = Stream.ofNullable(caller.heard()).toList();
-    return shownBy("a node", new LogCall.Sightings(heard, caller.clusterHere(), List.of()), view);
+    return shownBy(
+        "a node", new LogCall.Sightings(heard, 0, caller.clusterHere(), List.of()), view);
   }
 
   private static Optional<WentBack> shownBy(

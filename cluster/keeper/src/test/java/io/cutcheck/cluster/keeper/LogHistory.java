@@ -7,6 +7,7 @@ import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A cluster under load and random faults. Passing faults overlap freely, and nobody acts. Data is
  * destroyed only while the archive is whole: one machine's, or all keepers', after which the
- * operator rebuilds, without force. In the end nothing that any client saw may be missing.
+ * operator rebuilds. That may need force only if the keepers' disks are blank, and the archive was
+ * on disks. In the end nothing that any client saw may be missing.
  */
 final class LogHistory implements SimulatedCluster.Scenario {
   private static final int ROUNDS = 6;
@@ -180,7 +182,7 @@ final class LogHistory implements SimulatedCluster.Scenario {
     if (kind == 0) {
       note("ZooKeeper goes back");
       log.arbiter.rollBack(old.head());
-      rebuild();
+      rebuild(false);
     } else if (kind == 1 && outlastsKeepers) {
       loseKeepers(old);
     } else if (log.nodes.size() > 1 || log.home != Home.DISKS) {
@@ -205,12 +207,32 @@ final class LogHistory implements SimulatedCluster.Scenario {
     for (String keeper : log.keepers()) {
       log.setDisk(keeper, old.disks().getOrDefault(keeper, log.blankDisk()));
     }
+    long blank =
+        log.keepers().stream()
+            .filter(it -> Files.notExists(log.disk(it).folder().resolve("heard")))
+            .count();
     log.arbiter.rollBack(old.head());
     log.startAll();
-    rebuild();
+    rebuild(log.home == Home.DISKS && blank > 1);
   }
 
-  private void rebuild() throws IOException, InterruptedException {
+  /** Two blank disks may have confirmed a block that no other has, so they are reason to refuse. */
+  private RebuildResult ask(boolean twoAreBlank) throws IOException, InterruptedException {
+    String node = log.anyOf(log.nodes);
+    try {
+      return log.rebuild(node, false, Optional.empty());
+    } catch (RebuildRefused refused) {
+      if (!twoAreBlank) {
+        throw refused;
+      }
+      assertThat(refused)
+          .hasMessageContaining("may have had a later block")
+          .hasMessageNotContaining(";");
+      return log.rebuild(node, true, Optional.empty());
+    }
+  }
+
+  private void rebuild(boolean twoAreBlank) throws IOException, InterruptedException {
     log.await("all ask for a rebuild", () -> log.nodes.stream().allMatch(log::asksForRebuild));
     if (cluster.random().nextBoolean()) {
       String leader = log.arbiter.leader().orElse("n0");
@@ -219,14 +241,14 @@ final class LogHistory implements SimulatedCluster.Scenario {
     }
     log.sleepUpTo(Duration.ofSeconds(10));
     if (cluster.random().nextBoolean()) {
-      assertThat(log.rebuild(log.anyOf(log.nodes), false, Optional.empty()).changed()).isTrue();
+      assertThat(ask(twoAreBlank).changed()).isTrue();
     } else {
-      interruptRebuild();
+      interruptRebuild(twoAreBlank);
     }
   }
 
   /** The leader dies at some step of it. The operator repeats the command. */
-  private void interruptRebuild() throws IOException, InterruptedException {
+  private void interruptRebuild(boolean twoAreBlank) throws IOException, InterruptedException {
     log.await("there is a leader", () -> log.arbiter.leader().isPresent());
     String leader = log.arbiter.leader().orElseThrow();
     cluster.clients().once("a rebuild", () -> log.rebuild(leader, false, Optional.empty()));
@@ -236,7 +258,7 @@ final class LogHistory implements SimulatedCluster.Scenario {
     kill(leader);
     log.start(leader);
     log.sleepUpTo(Duration.ofSeconds(10));
-    log.rebuild(log.anyOf(log.nodes), false, Optional.empty());
+    ask(twoAreBlank);
   }
 
   private void loseDisk(String node, Backup old) throws IOException, InterruptedException {

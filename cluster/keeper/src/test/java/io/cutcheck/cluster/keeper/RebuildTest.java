@@ -3,6 +3,8 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
@@ -136,9 +138,11 @@ class RebuildTest {
           blank(log, log.keepers());
           log.startAll();
           log.await("a rebuild is asked for", () -> log.asksForRebuild("n3"));
-          log.rebuild("n3", false, Optional.of(backup));
+          // On disks, the blank keepers can't tell that they never stood in for the holders.
+          log.rebuild("n3", home == Home.DISKS, Optional.of(backup));
           assertThat(names(log, "n0")).containsExactly("a", "b", "c");
-          assertThat(log.read("n0", new Ledger.GetState()).forcedAt()).isZero();
+          assertThat(log.read("n0", new Ledger.GetState()).forcedAt() > 0)
+              .isEqualTo(home == Home.DISKS);
 
           blank(log, log.nodes);
           log.bucket.objects().clear();
@@ -309,7 +313,7 @@ class RebuildTest {
           log.await(
               "all ask for a rebuild", () -> log.nodes.stream().allMatch(log::asksForRebuild));
           assertThatThrownBy(() -> append(log, "c")).hasMessageContaining("cluster rebuild");
-          log.rebuild("n0", false, NO_BACKUP);
+          log.rebuild("n0", true, NO_BACKUP);
           assertThat(names(log, "n0")).containsExactly("a", "b");
         });
   }
@@ -365,6 +369,11 @@ class RebuildTest {
           log.awaitWhole();
           append(log, "c");
           assertThat(names(log, "n5")).containsExactly("a", "b", "c");
+
+          log.awaitWhole();
+          log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThat(log.rebuild("n0", false, NO_BACKUP).changed()).isTrue();
         });
   }
 
@@ -492,5 +501,49 @@ class RebuildTest {
           assertThat(log.rebuild("n0", true, NO_BACKUP).message()).contains("the token leaked");
           assertThat(log.read("n1", new TokenRow.All())).isEmpty();
         });
+  }
+
+  @Test
+  void blankMembersCannotTellThatTheyNeverStoodInForTheHolders() {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          log.cluster.clock().sleep(Duration.ofSeconds(6));
+          log.kill("n3");
+          log.kill("n4");
+          append(log, "lost");
+          blank(log, log.keepers());
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("may have had a later block");
+        });
+  }
+
+  @Test
+  void aCopyOfTheBucketNeedsForceAndIsThenTheClustersOwn() {
+    play(
+        3,
+        Home.BUCKET,
+        log -> {
+          log.execute("n0", new ReviseTerms(Terms.NONE.withStore("first", "s3://original")));
+          blank(log, log.nodes);
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("is a copy of s3://original");
+          log.rebuild("n0", true, NO_BACKUP);
+          assertThat(log.read("n1", new ReadTerms()).location()).isEqualTo(log.bucket.location());
+        });
+  }
+
+  record ReadTerms() implements Query<Terms> {
+    @Override
+    public Terms read(Rows rows) {
+      return Terms.read(rows);
+    }
   }
 }

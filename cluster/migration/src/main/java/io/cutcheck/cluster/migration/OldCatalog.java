@@ -114,6 +114,19 @@ record OldCatalog(OldTree tree) {
         : Instant.ofEpochMilli(batch.stat().getCtime());
   }
 
+  /**
+   * Whether a run may have expired from the batch without a trace. Only 2.1, which made {@code
+   * /terms}, kept one. A znode counts the changes of its children, so it shows that one has gone,
+   * though not whether a client deleted it.
+   */
+  boolean mayHaveLostRuns(String batch) {
+    long made = batch(batch).orElseThrow().stat().getCzxid();
+    return tree.read("/terms").filter(terms -> terms.stat().getCzxid() < made).isEmpty()
+        && tree.children("/batches/" + batch)
+            .filter(shard -> !shard.path().equals(rejectedPath(batch)))
+            .anyMatch(shard -> shard.stat().getCversion() > shard.stat().getNumChildren());
+  }
+
   Optional<Znode> member(String batch, String run) {
     return tree.read(sharded("/batches/" + batch, BATCH_SHARDS, run));
   }

@@ -8,10 +8,12 @@ import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.SuiteReader;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 
 /**
  * The old versions kept each version of a suite as a text of its own: the first under the bare
@@ -19,30 +21,32 @@ import java.util.Set;
  */
 final class OldSuites {
   /** Version 1.0 knew no versions, so it may have had {@code s@v1} beside {@code s}. */
-  private final Map<String, SuiteVersion> drafted = new HashMap<>();
+  private final Map<String, SuiteVersion> renamed = new HashMap<>();
 
   OldSuites(OldTree tree) {
     Set<String> names = Set.copyOf(tree.names("/suites"));
     boolean hadNoVersions = tree.read("/store").isEmpty();
     for (String name : names) {
-      SuiteVersion.parse(name)
-          .filter(it -> names.contains(it.suite()) && (hadNoVersions || it.number() == 1))
-          .ifPresent(
-              it ->
-                  drafted.put(
-                      name,
-                      SuiteVersion.draft(
-                          it.suite(),
-                          name + tree.read("/suites/" + name, String.class).orElseThrow())));
+      if (SuiteVersion.parse(name).orElse(null) instanceof SuiteVersion it
+          && names.contains(it.suite())) {
+        if (hadNoVersions) {
+          // Both names must keep their meanings, so the bare one is numbered past the other.
+          renamed.merge(
+              it.suite(),
+              SuiteVersion.numbered(it.suite(), it.number() + 1),
+              BinaryOperator.maxBy(Comparator.comparingInt(SuiteVersion::number)));
+        } else if (it.number() == 1) {
+          // In 2.0 and 2.1 this name already meant the bare one's text.
+          String text = tree.read("/suites/" + name, String.class).orElseThrow();
+          renamed.put(name, SuiteVersion.draft(it.suite(), name + text));
+        }
+      }
     }
   }
 
-  /**
-   * A suite that only looks like a version of another becomes a draft of that, and so hides
-   * nothing.
-   */
+  /** Each name goes on meaning the text that it meant to the old version. */
   SuiteVersion version(String storedName) {
-    return drafted.getOrDefault(
+    return renamed.getOrDefault(
         storedName,
         SuiteVersion.parse(storedName).orElseGet(() -> SuiteVersion.numbered(storedName, 1)));
   }

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -63,6 +65,10 @@ final class TreeImport {
     for (BatchImport batch : batches.values()) {
       write(tree.children(OldCatalog.rejectedPath(batch.old().name())), batch::add);
       target.write(batch::bind);
+      String name = batch.old().name();
+      if (catalog.mayHaveLostRuns(name)) {
+        target.write(tx -> BatchTable.BATCHES.get(tx, name).ifPresent(row -> Doubt.raise(tx, row)));
+      }
     }
   }
 

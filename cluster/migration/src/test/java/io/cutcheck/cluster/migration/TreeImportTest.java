@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -25,6 +28,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -173,8 +177,29 @@ class TreeImportTest {
                   .get(rows, idOf(rows, "monday"), "nightly")
                   .orElseThrow()
                   .version())
-          .isEqualTo("nightly@v1");
+          .isEqualTo(SuiteTable.resolve(rows, "nightly").orElseThrow().version());
+      assertThat(SuiteTable.text(rows, name)).contains("[q]\nquery = 'possibly false'\n");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d6bdd11-disks, true", "54240ace-disks, true", "5939ae0c-disks, false"})
+  void aBatchFromWhichARunMayHaveExpiredUnnotedIsInDoubtUntilItIsAccepted(
+      String name, boolean doubted) throws Exception {
+    try (var fixture = new Fixture(name, folder)) {
+      assertThat(isInDoubt(fixture.imported(), "monday")).isFalse();
+      fixture.create("/batches/monday/00/expired", "");
+      fixture.delete("/batches/monday/00/expired");
+      var tx = new Transaction(fixture.imported(), 2);
+      new Doubt.Accept(Call.at(1), "wed").apply(tx);
+      assertThat(isInDoubt(tx, "monday")).isEqualTo(doubted);
+      new Doubt.Accept(Call.at(1), "mon").apply(tx);
+      assertThat(isInDoubt(tx, "monday")).isFalse();
+    }
+  }
+
+  private static boolean isInDoubt(Rows rows, String batch) {
+    return Doubt.covers(rows, BatchTable.BATCHES.get(rows, batch).orElseThrow());
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.cutcheck.cluster.common.MachineMemory;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URLEncoder;
@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RestartMarker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RestartMarker.class);
-  private static final Path MEMORY = Path.of("/dev/shm");
+
   private static final String PREFIX = "cutcheck-keeper-";
 
   /** An older one may have come back with a snapshot of the whole machine, memory and all. */
@@ -53,22 +52,14 @@ final class RestartMarker implements AutoCloseable {
 
   /** Named after the server and not its disk, so that a life on another disk can revoke it. */
   static Path fileOf(ServerAddress server) {
-    return MEMORY.resolve(PREFIX + URLEncoder.encode(server.toString(), UTF_8));
-  }
-
-  static boolean machineHasMemoryFolder() {
-    try {
-      return Files.getFileStore(MEMORY).type().equals("tmpfs");
-    } catch (IOException e) {
-      return false;
-    }
+    return MachineMemory.folder().resolve(PREFIX + URLEncoder.encode(server.toString(), UTF_8));
   }
 
   /** Whether the disk is known to hold all that the server has ever acknowledged. */
   boolean holds() {
     try {
       long[] marks = marks();
-      if (!isOurs() || Files.size(file) != bytesFor(marks)) {
+      if (!MachineMemory.isOurs(file) || Files.size(file) != bytesFor(marks)) {
         return false;
       }
       LongBuffer note = ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer();
@@ -85,9 +76,9 @@ final class RestartMarker implements AutoCloseable {
   /** For a disk that is known to be current. If none can be made, there is none. */
   synchronized void issue() throws IOException {
     try {
-      if (issued == null && machineHasMemoryFolder()) {
+      if (issued == null && MachineMemory.exists()) {
         write();
-        removeExpired();
+        MachineMemory.removeBefore(PREFIX, clock.instant().minus(VALIDITY));
       }
     } catch (IOException e) {
       LOG.warn(
@@ -105,25 +96,13 @@ final class RestartMarker implements AutoCloseable {
       diskId = new SecureRandom().nextLong();
       Files.writeString(diskIdFile, Long.toString(diskId));
     }
-    Path draft = Files.createTempFile(MEMORY, PREFIX, null);
+    Path draft = Files.createTempFile(MachineMemory.folder(), PREFIX, null);
     try {
       issued = new RandomAccessFile(draft.toFile(), "rw");
       renew();
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
-    }
-  }
-
-  /** Those of clusters that are long gone. It is always safe to remove one. */
-  private void removeExpired() throws IOException {
-    try (var all = Files.newDirectoryStream(MEMORY, PREFIX + "*")) {
-      for (Path other : all) {
-        if (Files.isRegularFile(other, NOFOLLOW_LINKS)
-            && clock.millis() - other.toFile().lastModified() > VALIDITY.toMillis()) {
-          FileUtils.deleteQuietly(other.toFile());
-        }
-      }
     }
   }
 
@@ -139,7 +118,7 @@ final class RestartMarker implements AutoCloseable {
   }
 
   void revoke() throws IOException {
-    if (isOurs()) {
+    if (MachineMemory.isOurs(file)) {
       Files.deleteIfExists(file);
     }
   }
@@ -151,12 +130,6 @@ final class RestartMarker implements AutoCloseable {
   void revokeWithId() throws IOException {
     revoke();
     Files.deleteIfExists(diskIdFile);
-  }
-
-  /** Every user may write to that folder. */
-  private boolean isOurs() throws IOException {
-    return Files.isRegularFile(file, NOFOLLOW_LINKS)
-        && Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(Path.of("/proc/self")));
   }
 
   private long[] marks() {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -35,13 +36,19 @@ public final class Doubt {
 
   private static final Table<Extent> EXTENT = new Table<>("doubt", Extent.class);
 
+  /** By id, the names of batches from which an older version may have dropped runs. */
+  private static final Table<String> IMPORTED = new Table<>("doubt-batch", String.class);
+
   /** An operator takes the batches whose names have this prefix to be whole. */
   public record Accept(Call call, String prefix) implements Command<Void> {
     private static final int MOST_PREFIXES = 1000;
 
     @Override
     public Void apply(Transaction tx) {
-      if (EXTENT.get(tx).orElse(null) instanceof Extent old && !old.accepts(prefix)) {
+      var imported = IMPORTED.scan(tx).filter(batch -> batch.value().startsWith(prefix)).toList();
+      imported.forEach(batch -> tx.write(batch.key(), null));
+      Optional<Extent> open = EXTENT.get(tx).filter(doubt -> !doubt.accepts(prefix));
+      if (open.orElse(null) instanceof Extent old) {
         call.set(tx, old.position(), true, "the batches in doubt");
         List<String> all =
             Stream.concat(
@@ -51,6 +58,8 @@ public final class Doubt {
           throw Refusal.busy("too many prefixes are accepted; give a shorter one");
         }
         EXTENT.put(tx, new Extent(old.beforeId, all, old.raisedAt));
+      }
+      if (open.isPresent() || !imported.isEmpty()) {
         AuditTrail.note(tx, call, "accept batches", prefix);
         touch(tx);
       }
@@ -66,15 +75,21 @@ public final class Doubt {
     touch(tx);
   }
 
+  /** For one batch, which an older version has stored. */
+  public static void raise(Transaction tx, BatchRow batch) {
+    IMPORTED.put(tx, batch.name(), batch.id());
+  }
+
   /** Whether the operator has yet to accept the catalog as a whole. */
   public static boolean isOpen(Rows rows) {
     return EXTENT.get(rows).filter(doubt -> doubt.raisedAt > 0 && !doubt.accepts("")).isPresent();
   }
 
   public static boolean covers(Rows rows, BatchRow batch) {
-    return EXTENT.get(rows).orElse(null) instanceof Extent doubt
-        && batch.id() < doubt.beforeId
-        && !doubt.accepts(batch.name());
+    return IMPORTED.has(rows, batch.id())
+        || EXTENT.get(rows).orElse(null) instanceof Extent doubt
+            && batch.id() < doubt.beforeId
+            && !doubt.accepts(batch.name());
   }
 
   /** Readers keep what they have worked out until a batch's row changes. */
