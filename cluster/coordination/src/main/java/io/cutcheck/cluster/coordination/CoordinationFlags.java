@@ -6,7 +6,6 @@ import io.cutcheck.cluster.zookeeper.Reconfiguration;
 import io.cutcheck.cluster.zookeeper.ServerAddress;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.NetworkInterface;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -155,9 +154,7 @@ public final class CoordinationFlags {
                     new EmbeddedServerOptions(
                         data.resolve("keeper"), self, address, founders, reconfiguration, secrets));
     require(
-        server.isEmpty()
-            || address.isAnyLocalAddress()
-            || reaches(server.get().self().host(), address),
+        server.isEmpty() || address.isAnyLocalAddress() || server.get().self().reaches(address),
         "a ZooKeeper server's --host must be a name for its --listen address");
     return new CoordinationOptions(
         id != null ? id : name + ":" + httpPort,
@@ -207,20 +204,8 @@ public final class CoordinationFlags {
       List<ServerAddress> founders, String name, InetAddress address) {
     return founders.stream()
         .filter(server -> !noServer && server.port() == serverPort)
-        .filter(server -> server.host().equals(name) || reaches(server.host(), address))
+        .filter(server -> server.host().equals(name) || server.reaches(address))
         .findFirst();
-  }
-
-  /** Whether a connection to the host would arrive at the interface that this node binds. */
-  private static boolean reaches(String host, InetAddress bound) {
-    try {
-      InetAddress address = InetAddress.getByName(host);
-      return bound.isAnyLocalAddress()
-          ? NetworkInterface.getByInetAddress(address) != null
-          : address.equals(bound);
-    } catch (IOException e) {
-      return false; // Another machine, whose name is not known yet.
-    }
   }
 
   private static void require(boolean condition, String otherwise) {

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.Crowd;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,29 @@ class MembershipTest {
       Eventually.holds("the death in the outage to show", () -> departed.contains(resumed));
       Eventually.holds("the observer to be back", observer::ready);
       assertThat(departed).contains(first);
+    }
+  }
+
+  @Test
+  void aNewServerStaysOneThoughTheFlagsThenSpellItsNameOtherwise() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      int heir = servers.add("--replace-keeper", servers.connectString(2));
+      servers.start(0, 1, 2, heir);
+      Eventually.holds("it to serve", () -> servers.get(heir).log().contains(" in epoch "));
+      Eventually.holds("the change", () -> servers.get(2).log().contains("it is not among"));
+      servers.kill(2, heir);
+      String listed = servers.connectString(0, 1) + ",localhost:" + servers.address(heir).port();
+      try (Machine restarted = servers.alone(heir).withFlags("--keepers", listed)) {
+        int before = restarted.log().length();
+        restarted.start();
+        Eventually.holds(
+            "it to serve again",
+            () ->
+                restarted
+                    .log()
+                    .substring(before)
+                    .matches("(?s).*is (FOLLOWING|LEADING) in epoch.*"));
+      }
     }
   }
 

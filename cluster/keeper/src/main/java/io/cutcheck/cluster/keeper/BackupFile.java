@@ -12,7 +12,6 @@ import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.common.Unavailable;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -94,14 +93,7 @@ public final class BackupFile {
 
   /** Fills empty rows, and moves them to the backup's position. */
   static BlockId read(InputStream file, DraftRows rows) throws IOException {
-    try {
-      rows.moveTo(
-          SnapshotFile.read(file, (level, in) -> rows.load(level, in, BackupFile::belongs)).at());
-      return rows.at();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Unavailable("the node is stopping", e);
-    }
+    return rows.loadFile(file, BackupFile::belongs);
   }
 
   static void dropVerdicts(DraftRows rows) throws IOException, InterruptedException {

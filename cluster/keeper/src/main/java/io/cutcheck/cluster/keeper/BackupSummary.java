@@ -28,6 +28,7 @@ public final class BackupSummary {
   }
 
   LogCall.BackupOwner owner() {
-    return new LogCall.BackupOwner(outline.at().cluster(), Terms.read(outline.rows()).storeId());
+    return new LogCall.BackupOwner(
+        outline.at().cluster(), outline.at().position(), Terms.read(outline.rows()).storeId());
   }
 }

@@ -88,6 +88,7 @@ public final class CatalogService implements AutoCloseable {
     new LeaderEndpoints(context, election).addTo(calls);
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
+    KeeperRows.serve(context);
     var affiliation = new Affiliation(data.resolve("store"), around.ensemble());
     heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), affiliation, level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.archive.SnapshotFile;
 import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Row;
@@ -35,14 +36,15 @@ final class DraftRows implements AutoCloseable, Origin.Target {
     this.start = start;
   }
 
-  /** Fills empty rows with the keeper's own. */
-  void copyReplica() throws IOException, InterruptedException {
-    replica.read(
-        view -> {
-          RowCodec.forEachPage(view.rows(), this::add);
-          moveTo(view.at());
-          return null;
-        });
+  /** Fills empty rows from a snapshot's file, and moves them to its position. */
+  BlockId loadFile(InputStream file, Predicate<Key> wanted) throws IOException {
+    try {
+      moveTo(SnapshotFile.read(file, (level, in) -> load(level, in, wanted)).at());
+      return at();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the node is stopping", e);
+    }
   }
 
   void beforeFirstUse(Runnable step) {

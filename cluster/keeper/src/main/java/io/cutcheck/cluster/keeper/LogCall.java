@@ -55,6 +55,11 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   static final LogCall<Blocks, Boolean> CONFIRM =
       new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
 
+  static final LogCall<Caller, BlockId> ROWS_AT =
+      new LogCall<>("rows-at", Caller.class, BlockId.class, LONG);
+  static final LogCall<Caller, Offer> ROWS =
+      new LogCall<>("rows", Caller.class, Offer.class, WHOLE_CATALOG);
+
   /**
    * What a caller shows: the newest position that it has heard, and the format that it reads.
    *
@@ -138,8 +143,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
    */
   record Repair(long number, boolean force, Offer backup, BackupOwner backupOf) {}
 
-  /** The cluster that made a backup. */
-  record BackupOwner(long cluster, String storeId) {}
+  /** The cluster that made a backup, and its position then. */
+  record BackupOwner(long cluster, long position, String storeId) {}
 
   /** One of the two is null. */
   record Repaired(RebuildResult result, String refusal) {}

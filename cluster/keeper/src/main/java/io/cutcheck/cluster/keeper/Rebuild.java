@@ -143,19 +143,20 @@ final class Rebuild {
 
   private RebuildResult despiteDoubts(DraftRows rows, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
-    return source.end().isPresent() || repair.backup() == null
-        ? fromWhatIsLeft(rows, source, repair)
+    Optional<KeeperRows> further = source.furtherRows(repair.backupOf());
+    return source.end().isPresent() || further.isPresent() || repair.backup() == null
+        ? fromWhatIsLeft(rows, further, source, repair)
         : fromBackup(rows, source, repair);
   }
 
   private RebuildResult fromWhatIsLeft(
-      DraftRows replayed, RebuildSource source, LogCall.Repair repair)
+      DraftRows replayed, Optional<KeeperRows> further, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
-    boolean own = source.isBehindOwnRows();
+
     String what =
         source.end().isEmpty() ? "an empty catalog" : "the archive up to " + replayed.at();
-    if (own) {
-      what = "the rows that " + context.self() + " has up to " + context.replica().last();
+    if (further.isPresent()) {
+      what = "the rows that " + further.get().node() + " has up to " + further.get().at();
     }
     what += repair.backup() == null ? "" : ", and not from the backup";
     // A backup implies force. A lone snapshot may be what an interrupted rebuild made of that
@@ -175,10 +176,10 @@ final class Rebuild {
                   what));
     }
     try (DraftRows copy = emptyRows()) {
-      if (own) {
-        copy.copyReplica();
+      if (further.isPresent()) {
+        further.get().copyTo(copy, context);
       }
-      DraftRows rows = own ? copy : replayed;
+      DraftRows rows = further.isPresent() ? copy : replayed;
       jump(rows, source);
       return force(rows, source, what);
     }

@@ -45,9 +45,7 @@ final class RebuildSource {
   /** Surveys the archive and the nodes. The head may be null. */
   static RebuildSource survey(LogContext context, LogBlock head)
       throws IOException, InterruptedException {
-    OptionalLong cluster =
-        head == null ? OptionalLong.empty() : OptionalLong.of(head.id().cluster());
-    return new RebuildSource(context, head, cluster, null);
+    return new RebuildSource(context, head, clusterOf(head), null);
   }
 
   /** What is left of another cluster, which would take the place of this one. */
@@ -108,12 +106,23 @@ final class RebuildSource {
     return chain.last().map(LogBlock::id).or(() -> chain.snapshot().map(Snapshot::at));
   }
 
-  /** Whether this keeper's own rows know more of that cluster than the archive does. */
-  boolean isBehindOwnRows() {
-    return context.replica().last() instanceof BlockId own
-        && end()
-            .map(end -> end.cluster() == own.cluster() && end.position() < own.position())
-            .orElse(true);
+  /** The furthest rows of any keeper, if they know more than the archive, or else the backup. */
+  Optional<KeeperRows> furtherRows(LogCall.BackupOwner backup) throws InterruptedException {
+    if (end().orElse(null) instanceof BlockId end) {
+      return rowsBeyond(OptionalLong.of(end.cluster()), end.position());
+    }
+    return backup == null
+        ? rowsBeyond(clusterOf(head), 0)
+        : rowsBeyond(OptionalLong.of(backup.cluster()), backup.position());
+  }
+
+  private Optional<KeeperRows> rowsBeyond(OptionalLong cluster, long position)
+      throws InterruptedException {
+    return KeeperRows.furthest(context, cluster).filter(rows -> rows.at().position() > position);
+  }
+
+  private static OptionalLong clusterOf(LogBlock head) {
+    return head == null ? OptionalLong.empty() : OptionalLong.of(head.id().cluster());
   }
 
   /** Fills empty rows. */

@@ -546,4 +546,34 @@ class RebuildTest {
       return Terms.read(rows);
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1", "n2"})
+  void forceGoesOnFromTheFurthestRowsWhoeverLeads(String furthest) {
+    play(
+        3,
+        Home.BUCKET,
+        log -> {
+          Optional<Path> backup = backup(log);
+          var disks = new HashMap<String, SimulatedLog.Disk>();
+          for (String node : log.nodes) {
+            disks.put(node, log.copyOfDisk(node));
+          }
+          append(log, "c");
+          log.awaitWhole();
+          log.bucket.objects().clear();
+          for (String node : log.nodes) {
+            if (!node.equals(furthest)) {
+              log.kill(node);
+              log.setDisk(node, disks.get(node));
+            }
+          }
+          log.arbiter.endSessions();
+          log.startAll();
+          assertThatThrownBy(() -> log.rebuild("n1", false, backup))
+              .hasMessageContaining("the rows that " + furthest);
+          log.rebuild("n1", true, NO_BACKUP);
+          assertThat(names(log, "n2")).containsExactly("a", "b", "c");
+        });
+  }
 }

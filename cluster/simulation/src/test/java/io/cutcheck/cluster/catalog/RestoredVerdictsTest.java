@@ -8,7 +8,10 @@ import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.batch.Totals;
+import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,10 +47,7 @@ class RestoredVerdictsTest {
           return null;
         });
 
-    for (Optional<Key> next = Optional.of(Key.EMPTY); next.isPresent(); ) {
-      Key from = next.get();
-      next = client.catalog.commit(tx -> RestoredVerdicts.drop(tx, from));
-    }
+    restore();
 
     assertThat(client.checks())
         .hasSize(STORED)
@@ -60,6 +60,36 @@ class RestoredVerdictsTest {
         .allMatch(
             row -> row.results().statuses().equals("expired".equals(row.run()) ? "cc" : "rr"));
     assertThat(client.problems()).isEmpty();
+  }
+
+  @Test
+  void whatWasFinalBeforeACancellationIsCheckedAgain() {
+    client.run(client.upload("r", "b"));
+    client.run(client.publish(client.checks().getFirst(), "hr"));
+    CheckRow open = client.checks().getFirst();
+    client.catalog.commit(
+        tx ->
+            CheckTable.put(
+                tx,
+                RunTable.RUNS.get(tx, "r").orElseThrow(),
+                open.cancelled(new Setting<>(true, tx.position()))));
+    restore();
+    assertThat(client.checks())
+        .singleElement()
+        .matches(check -> check.hasJob() && "rc".equals(check.statuses()));
+    client.run(client.publish(client.checks().getFirst(), "hr"));
+    assertThat(client.checks().getFirst().statuses()).isEqualTo("hc");
+    List<ResultRow> results =
+        client.catalog.inspect(rows -> ResultTable.RESULTS.values(rows).toList());
+    assertThat(results.getFirst().results().statuses()).isEqualTo("hc");
+    assertThat(client.problems()).isEmpty();
+  }
+
+  private void restore() {
+    for (Optional<Key> next = Optional.of(Key.EMPTY); next.isPresent(); ) {
+      Key from = next.get();
+      next = client.catalog.commit(tx -> RestoredVerdicts.drop(tx, from));
+    }
   }
 
   private void publishAll() {

@@ -55,6 +55,10 @@ public final class EmbeddedServer implements AutoCloseable {
       Thread.ofPlatform().name("zookeeper-announcer").daemon().unstarted(this::announce);
   private final long started = System.nanoTime();
   private volatile Supplier<ServerStatus> status = () -> null;
+
+  /** As the ensemble spells it, which may not be as the flags do. */
+  private volatile ServerAddress self;
+
   private volatile boolean retired;
   private volatile boolean everRetired;
   private volatile Runnable onRoleChange = () -> {};
@@ -64,11 +68,11 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private EmbeddedServer(EmbeddedServerOptions options) throws IOException {
     this.options = options;
+    self = options.self();
     founders = Ensemble.foundedBy(options.founders());
     statuses = new StatusProtocol(options.credentials());
     statusPort =
-        statuses.serve(
-            new InetSocketAddress(options.listen(), options.self().statusPort()), this::status);
+        statuses.serve(new InetSocketAddress(options.listen(), self.statusPort()), this::status);
   }
 
   /** Returns at once. The server joins the others in the background. */
@@ -110,7 +114,7 @@ public final class EmbeddedServer implements AutoCloseable {
   }
 
   public ServerAddress address() {
-    return options.self();
+    return self;
   }
 
   public boolean isLeader() {
@@ -216,14 +220,19 @@ public final class EmbeddedServer implements AutoCloseable {
     if (!founders.hasOneServer()) {
       known.addAll(statuses.callers());
     }
-    return statuses.survey(options.self(), own, founders, known);
+    known.remove(options.self());
+    return statuses.survey(self, own, founders, known);
   }
 
   /** If the server may not start yet, this says why and pauses. */
   private boolean admits(Survey survey) throws InterruptedException {
     RecoveryCheck check = survey.check();
     Ensemble ensemble = check.ensemble();
-    boolean outsider = !ensemble.has(options.self());
+    boolean outsider = !ensemble.has(self);
+    if (outsider && otherNameIn(ensemble).orElse(null) instanceof ServerAddress name) {
+      self = name;
+      return false;
+    }
     boolean wasRetired = retired;
     // Not on this disk's word alone, which may be another cluster's.
     boolean confirmed = retired || check.others().values().stream().anyMatch(s -> !s.blank());
@@ -246,6 +255,14 @@ public final class EmbeddedServer implements AutoCloseable {
     return obstacle.isEmpty();
   }
 
+  /** Only one process can listen there, so that server is this one. */
+  private Optional<ServerAddress> otherNameIn(Ensemble ensemble) {
+    return ensemble.addresses().stream()
+        .filter(server -> !ensemble.hasOneServer() && server.port() == self.port())
+        .filter(server -> server.reaches(options.listen()))
+        .findFirst();
+  }
+
   /** Servers that were added later may still have the catalog, though --keepers lacks them. */
   private Optional<String> listening(RecoveryCheck check) {
     boolean first =
@@ -263,8 +280,8 @@ public final class EmbeddedServer implements AutoCloseable {
         try {
           status()
               .filter(own -> !own.serving() && !own.blank() && !everRetired)
-              .filter(own -> own.committed().has(options.self()))
-              .ifPresent(own -> statuses.announce(options.self(), own.committed()));
+              .filter(own -> own.committed().has(self))
+              .ifPresent(own -> statuses.announce(self, own.committed()));
         } catch (OutOfMemoryError passing) {
           Thread.sleep(ANNOUNCING);
         }
@@ -327,7 +344,7 @@ public final class EmbeddedServer implements AutoCloseable {
     int pollsWithoutQuorum = 0;
     for (int polls = 1; peer.isAlive() && disk.failure().isEmpty(); polls++) {
       ServerStatus now = peer.status();
-      if (!now.committed().has(options.self())) {
+      if (!now.committed().has(self)) {
         throw new IOException("another node has taken its place");
       }
       // The cluster may have gone on with another history while this server was cut off.

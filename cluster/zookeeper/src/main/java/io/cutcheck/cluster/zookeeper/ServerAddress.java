@@ -1,5 +1,9 @@
 package io.cutcheck.cluster.zookeeper;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+
 /**
  * Where a server listens: on {@link #PORTS} ports in a row, of which ZooKeeper's clients use the
  * first.
@@ -22,6 +26,18 @@ public record ServerAddress(String host, int port) {
     return colon < 0 || text.endsWith("]")
         ? new ServerAddress(text, defaultPort)
         : new ServerAddress(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  /** Whether a connection to the host would arrive at the interface that this node binds. */
+  public boolean reaches(InetAddress bound) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return bound.isAnyLocalAddress()
+          ? NetworkInterface.getByInetAddress(address) != null
+          : address.equals(bound);
+    } catch (IOException e) {
+      return false; // Another machine, whose name is not known yet.
+    }
   }
 
   public int quorumPort() {

@@ -53,13 +53,23 @@ public final class RestoredVerdicts {
 
   private static void reopen(Transaction tx, CheckRow old) {
     RunRow run = RunTable.find(tx, old.id().run(), old.id().runId()).orElseThrow();
-    Results open = Results.running(old.statuses().length());
     CheckRow check = old.with(null, Findings.none(old.statuses().length())).with((JobClaim) null);
     if (run.isLost()) {
-      check = check.with(open.failed());
+      check = check.with(check.results().failed());
     } else if (old.cancellation().value()) {
-      check = check.with(open.cancelled());
-    } else {
+      // A cancellation has stopped only the questions that were open.
+      var letters = new StringBuilder();
+      old.statuses()
+          .chars()
+          .forEach(
+              was ->
+                  letters.append(
+                      Results.isFinal(was) || Character.toLowerCase(was) == Results.RUNNING
+                          ? Results.RUNNING
+                          : Results.CANCELLED));
+      check = check.with(check.results().withStatuses(letters.toString()));
+    }
+    if (check.needsJob()) {
       check = check.with(JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND));
     }
     CheckTable.put(tx, run, check);
