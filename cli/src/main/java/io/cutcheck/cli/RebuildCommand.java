@@ -28,7 +28,7 @@ final class RebuildCommand implements Callable<Integer> {
   @Option(
       names = "--backup",
       paramLabel = "FILE",
-      description = "A file of `cutcheck cluster backup`, to start from if no archive is left.")
+      description = "A file of `cutcheck cluster backup`, to start from if the nodes have less.")
   private Optional<Path> backup = Optional.empty();
 
   // Gains an open cluster after a loss for good (not measured). Off because it gives up calls that

@@ -28,7 +28,6 @@ public final class BackupSummary {
   }
 
   LogCall.BackupOwner owner() {
-    return new LogCall.BackupOwner(
-        outline.at().cluster(), outline.at().position(), Terms.read(outline.rows()).storeId());
+    return new LogCall.BackupOwner(moment(), Terms.read(outline.rows()).storeId());
   }
 }

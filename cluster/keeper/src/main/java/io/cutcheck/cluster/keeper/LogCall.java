@@ -143,8 +143,12 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
    */
   record Repair(long number, boolean force, Offer backup, BackupOwner backupOf) {}
 
-  /** The cluster that made a backup, and its position then. */
-  record BackupOwner(long cluster, long position, String storeId) {}
+  /** The catalog that a backup was made of, and its last block then. */
+  record BackupOwner(Sighting moment, String storeId) {
+    long cluster() {
+      return moment.cluster();
+    }
+  }
 
   /** One of the two is null. */
   record Repaired(RebuildResult result, String refusal) {}

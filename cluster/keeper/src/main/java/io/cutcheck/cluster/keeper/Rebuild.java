@@ -144,9 +144,16 @@ final class Rebuild {
   private RebuildResult despiteDoubts(DraftRows rows, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
     Optional<KeeperRows> further = source.furtherRows(repair.backupOf());
-    return source.end().isPresent() || further.isPresent() || repair.backup() == null
-        ? fromWhatIsLeft(rows, further, source, repair)
-        : fromBackup(rows, source, repair);
+    boolean backupIsFurthest =
+        repair.backupOf() == null
+            ? repair.backup() != null && source.end().isEmpty()
+            : rows.view(view -> source.isBehind(repair.backupOf().moment(), view));
+    if (further.isPresent() || !backupIsFurthest) {
+      return fromWhatIsLeft(rows, further, source, repair);
+    }
+    try (DraftRows empty = emptyRows()) {
+      return fromBackup(empty, source, repair);
+    }
   }
 
   private RebuildResult fromWhatIsLeft(

@@ -106,19 +106,26 @@ final class RebuildSource {
     return chain.last().map(LogBlock::id).or(() -> chain.snapshot().map(Snapshot::at));
   }
 
-  /** The furthest rows of any keeper, if they know more than the archive, or else the backup. */
+  /** The furthest rows of any keeper, if they know more than the archive and the backup. */
   Optional<KeeperRows> furtherRows(LogCall.BackupOwner backup) throws InterruptedException {
-    if (end().orElse(null) instanceof BlockId end) {
-      return rowsBeyond(OptionalLong.of(end.cluster()), end.position());
-    }
-    return backup == null
-        ? rowsBeyond(clusterOf(head), 0)
-        : rowsBeyond(OptionalLong.of(backup.cluster()), backup.position());
+    OptionalLong cluster =
+        end()
+            .map(BlockId::cluster)
+            .or(() -> Optional.ofNullable(backup).map(LogCall.BackupOwner::cluster))
+            .map(OptionalLong::of)
+            .orElse(clusterOf(head));
+    long backedUp =
+        backup != null && backup.cluster() == cluster.getAsLong() ? backup.moment().position() : 0;
+    long known = Math.max(backedUp, end().map(BlockId::position).orElse(0L));
+    return KeeperRows.furthest(context, cluster).filter(rows -> rows.at().position() > known);
   }
 
-  private Optional<KeeperRows> rowsBeyond(OptionalLong cluster, long position)
-      throws InterruptedException {
-    return KeeperRows.furthest(context, cluster).filter(rows -> rows.at().position() > position);
+  /** A lone snapshot's position says nothing, since a rebuild that was cut short has jumped. */
+  boolean isBehind(Sighting backup, CatalogView replayed) {
+    return !(end().orElse(null) instanceof BlockId end)
+        || end.cluster() == backup.cluster()
+            && !replayed.includes(backup)
+            && (chain.last().isEmpty() || end.position() < backup.position());
   }
 
   private static OptionalLong clusterOf(LogBlock head) {

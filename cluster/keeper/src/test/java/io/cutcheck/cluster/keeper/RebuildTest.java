@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -487,17 +488,7 @@ class RebuildTest {
           log.execute(
               "n0", new TokenRow.Create(call, new TokenRow("leaked", "ab", "write", Prefixes.ANY)));
           log.awaitWhole();
-          for (String node : log.nodes) {
-            log.kill(node);
-            SimulatedLog.Disk restored = log.blankDisk();
-            Files.createDirectories(restored.folder());
-            Folders.copy(
-                log.disk(node).folder().resolve("archive"), restored.folder().resolve("archive"));
-            log.setDisk(node, restored);
-          }
-          log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
-          log.startAll();
-          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          restore(log, copyOfArchives(log));
           assertThat(log.rebuild("n0", true, NO_BACKUP).message()).contains("the token leaked");
           assertThat(log.read("n1", new TokenRow.All())).isEmpty();
         });
@@ -574,6 +565,44 @@ class RebuildTest {
               .hasMessageContaining("the rows that " + furthest);
           log.rebuild("n1", true, NO_BACKUP);
           assertThat(names(log, "n2")).containsExactly("a", "b", "c");
+        });
+  }
+
+  private static Map<String, SimulatedLog.Disk> copyOfArchives(SimulatedLog log)
+      throws IOException {
+    var copies = new HashMap<String, SimulatedLog.Disk>();
+    for (String node : log.nodes) {
+      SimulatedLog.Disk copy = log.blankDisk();
+      Folders.copy(
+          log.disk(node).folder().resolve("archive"),
+          Files.createDirectories(copy.folder()).resolve("archive"));
+      copies.put(node, copy);
+    }
+    return copies;
+  }
+
+  private static void restore(SimulatedLog log, Map<String, SimulatedLog.Disk> copies)
+      throws Exception {
+    blank(log, log.nodes);
+    for (String node : log.nodes) {
+      log.setDisk(node, copies.get(node));
+    }
+    log.startAll();
+    log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+  }
+
+  @Test
+  void anOlderArchiveDoesNotOverruleTheBackup() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Map<String, SimulatedLog.Disk> copies = copyOfArchives(log);
+          append(log, "c");
+          Optional<Path> backup = backup(log);
+          restore(log, copies);
+          assertThat(log.rebuild("n0", true, backup).message()).contains("rebuilt from the backup");
+          assertThat(names(log, "n1")).containsExactly("a", "b", "c");
         });
   }
 }
