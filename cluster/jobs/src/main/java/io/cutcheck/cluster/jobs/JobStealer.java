@@ -300,7 +300,8 @@ public final class JobStealer {
   /** The most urgent first, and then those that are cheap to read here. */
   private List<JobRecord> movable(String owner, int most) throws Unavailable {
     return catalog
-        .readRecent(new QueueQueries.Movable(owner, tasks.random().nextLong(), most))
+        .readRecent(
+            new QueueQueries.Movable(owner, tasks.random().nextLong(), most, peers.self().id()))
         .stream()
         .sorted(
             Comparator.comparing((JobRecord job) -> job.claim().origin())

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.CheckTable.Job;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.check.Owners;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,8 +73,10 @@ public final class QueueQueries {
    * waits on purpose, and one that has failed was sent there so that it is tried on another node.
    *
    * @param seed makes thieves choose differently
+   * @param thief null if a node of 3.0 asks
    */
-  public record Movable(String owner, long seed, int most) implements Query<List<JobRecord>> {
+  public record Movable(String owner, long seed, int most, String thief)
+      implements Query<List<JobRecord>> {
     @Override
     public List<JobRecord> read(Rows rows) {
       var jobs = new ArrayList<>(CheckTable.JOBS.values(rows, owner).limit(PAGE).toList());
@@ -83,6 +86,7 @@ public final class QueueQueries {
           .sorted(Comparator.comparing(job -> job.claim().origin()))
           .limit(most)
           .map(job -> JobRecord.of(rows, job.check()).orElseThrow())
+          .filter(job -> thief == null || new Owners(rows).suits(thief, job.run()))
           .toList();
     }
   }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
 import java.util.Objects;
@@ -34,8 +35,10 @@ public record ChangeClaims(List<Change> changes) implements Command<List<CheckId
     if (check == null || !check.claim().equals(change.seen)) {
       return check != null && check.claim().equals(change.wanted);
     }
-    CheckTable.put(
-        tx, RunTable.find(tx, id.run(), id.runId()).orElseThrow(), check.with(change.wanted));
-    return true;
+    RunRow run = RunTable.find(tx, id.run(), id.runId()).orElseThrow();
+    String owner = CheckTable.put(tx, run, check.with(change.wanted)).claim().owner();
+    // An owner that is too small for the run loses the job as it tries to begin.
+    return owner.equals(change.wanted.owner())
+        || !change.seen.owner().equals(change.wanted.owner());
   }
 }

@@ -66,10 +66,12 @@ public final class CheckTable {
   }
 
   public static CheckRow put(Transaction tx, RunRow run, CheckRow changed) {
-    CheckRow check =
-        changed.hasJob() ? changed.with(changed.claim().queuedAt(tx.position())) : changed;
-    CheckId id = check.id();
+    CheckId id = changed.id();
     CheckRow old = get(tx, id).orElse(null);
+    CheckRow check =
+        changed.hasJob()
+            ? changed.with(suited(tx, run, old, changed.claim()).queuedAt(tx.position()))
+            : changed;
     CHECKS.put(tx, check, id.runId(), id.name());
     moveJob(tx, id, old == null ? null : old.claim(), check.claim());
     FileTable.use(tx, use(id), old == null ? null : old.report(), check.report());
@@ -132,6 +134,18 @@ public final class CheckTable {
       QuerySpace.add(tx, check, -1);
       CHECKS.delete(tx, run.id(), check.id().name());
     }
+  }
+
+  /**
+   * Whoever chose the owner, it must hold the run. What failed on one that can't does not count.
+   */
+  private static JobClaim suited(Rows rows, RunRow run, CheckRow old, JobClaim claim) {
+    var owners = new Owners(rows);
+    JobClaim suited =
+        owners.suits(claim.owner(), run) ? claim : claim.movedTo(owners.leastBusy(run));
+    return old != null && old.hasJob() && !owners.suits(old.claim().owner(), run)
+        ? suited.withAttempts(0, null)
+        : suited;
   }
 
   private static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -33,8 +35,39 @@ public final class Owners {
         .orElse(NOBODY);
   }
 
-  /** The live replicas of its logs or, in a bucket, a few live nodes by a hash of its name. */
+  /** Whether the run fits into the node's memory, or else into no node's. */
+  public boolean suits(String node, RunRow run) {
+    return !isTooSmall(node, run) || largeEnough(run).findAny().isEmpty();
+  }
+
+  /** Its usual nodes or, if it fits none of those, any that it does. It waits for one to be up. */
   private List<String> candidates(RunRow run) {
+    List<String> usual = usualNodes(run);
+    List<String> suitable = usual.stream().filter(node -> suits(node, run)).toList();
+    return suitable.isEmpty() && !usual.isEmpty()
+        ? largeEnough(run).filter(node -> NodeRow.isUp(rows, node)).toList()
+        : suitable;
+  }
+
+  private boolean isTooSmall(String node, RunRow run) {
+    return NodeLimits.TABLE
+        .get(rows, node)
+        .filter(it -> it.memoryBytes() < run.facts().memoryBytes())
+        .isPresent();
+  }
+
+  /** Those that take work, or would if they were there. */
+  private Stream<String> largeEnough(RunRow run) {
+    return NodeLimits.TABLE
+        .scan(rows)
+        .filter(it -> it.value().memoryBytes() >= run.facts().memoryBytes())
+        .map(it -> it.text(0))
+        .filter(node -> !DrainList.read(rows).nodes().contains(node))
+        .filter(node -> NodeRow.TABLE.get(rows, node).filter(NodeRow::works).isPresent());
+  }
+
+  /** The live replicas of its logs or, in a bucket, a few live nodes by a hash of its name. */
+  private List<String> usualNodes(RunRow run) {
     List<String> replicas =
         run.isLost() ? List.of() : FileTable.locate(rows, run.logs()).file().replicas();
     return replicas.isEmpty()
