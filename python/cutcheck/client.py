@@ -1,6 +1,7 @@
 """A client for a cluster's HTTP API."""
 
 import contextlib
+import hashlib
 import http.client
 import json
 import os
@@ -17,7 +18,7 @@ import warnings
 from pathlib import Path
 
 _WAIT_SECONDS = 20
-_SOCKET_TIMEOUT_SECONDS = 120
+_SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a load balancer, other nodes answer the probes.
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _RETRIED_STATUSES = (429, 502, 503, 504)
@@ -68,7 +69,7 @@ class Client:
 
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
-        url = _url("runs", run, suite=suite, batch=batch)
+        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(run, Path(logs)) if batch else None)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
             try:
@@ -154,7 +155,7 @@ class Client:
                 failure = error
                 silence = min(silence + _SILENCE_SECONDS, _MOST_SILENCE_SECONDS)  # It may be only slow.
                 if isinstance(error, socket.timeout):  # A node drops an upload whose client has gone, so it starts anew.
-                    patience *= 2
+                    patience *= 4
             if time.monotonic() + pause > deadline:
                 raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
             self._current = (self._current + 1) % len(self._servers)
@@ -189,6 +190,22 @@ class Client:
         return request
 
 
+def _origin(run: str, logs: Path) -> str:
+    """Where the run comes from, as `cutcheck submit` says it."""
+    real = Path(os.path.realpath(logs))
+    name = run[: len(run) - len(logs.name)] + real.name if logs.name and run.endswith(logs.name) else run
+    parts = (socket.gethostname(), 8), (f"{real.parent}/{name}", 12), ("", 4)
+    return ".".join(hashlib.sha256(os.fsencode(text)).hexdigest()[:digits] for text, digits in parts)
+
+
+def _whole(response: http.client.HTTPResponse) -> object:
+    """http.client takes the end of the stream for the end of the headers, and of a body that has no stated length."""
+    try:
+        return None if response.status == 204 else json.loads(response.read())
+    except ValueError as error:
+        raise http.client.HTTPException("the answer is cut short, or is no JSON") from error
+
+
 def _pack(tar, folder, name, above):
     """Leaves out, as the program does, a link that is no log and leads nowhere or back to a folder above it."""
     for entry in sorted(folder.iterdir()):
@@ -216,7 +233,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
         threading.Thread(target=self._watch, args=[ended], daemon=True).start()
         try:
             with urllib.request.build_opener(self).open(request, timeout=self._probe["timeout"]) as response:
-                return json.loads(response.read() or "null"), response.headers.get("Location")
+                return _whole(response), response.headers.get("Location")
         finally:
             ended.set()
 

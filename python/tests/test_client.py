@@ -183,3 +183,19 @@ def test_waiting_for_a_query_does_not_resume_it_once_somebody_has_cancelled_it()
         verdict = Client(f"http://127.0.0.1:{node.server_port}").query("r", "possibly true")
         node.shutdown()
     assert (verdict["status"], len(posts)) == ("cancelled", 1)
+
+
+@pytest.mark.parametrize("cut", [b"HTTP/1.1 200 OK\r\nDate: Sa", b'HTTP/1.1 200 OK\r\n\r\n{"runs"'])
+def test_an_answer_that_is_cut_short_is_asked_for_again(cut):
+    answers = [b'HTTP/1.1 200 OK\r\n\r\n{"runs": 1}', cut]
+
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(answers.pop() if self.path.startswith("/v1/") else b"HTTP/1.1 204 OK\r\n\r\n")
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        try:
+            assert Client(f"http://127.0.0.1:{node.server_port}").batch_summary("b", "s") == {"runs": 1}
+        finally:
+            node.shutdown()

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -24,6 +25,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
 /** Sends a call to the nodes in turn until one answers it. Every call is safe to repeat. */
@@ -43,12 +47,20 @@ final class RetryingSender implements AutoCloseable {
   private static final int MOST_SILENCES = 8;
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
 
+  /**
+   * For a first attempt, beyond its {@code wait}. A call may rightly take longer, so that grows.
+   */
+  private static final Duration FIRST_DEADLINE = Duration.ofSeconds(35);
+
+  private static final int DEADLINE_GROWTH = 4;
+  private static final Pattern WAIT = Pattern.compile("[?&]wait=(\\d{1,9})");
   private static final String POSITION = "/v1/cluster/position";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final List<ServerHealth> servers;
   private final String token;
   private final Duration patience;
+  private final Duration firstDeadline;
   private final HttpClient http;
   private volatile boolean warm;
   private final AtomicInteger turn =
@@ -58,11 +70,17 @@ final class RetryingSender implements AutoCloseable {
   private final AtomicReference<Long> failingSinceNanos = new AtomicReference<>();
 
   RetryingSender(List<URI> urls, String token, SSLContext tls, Duration patience) {
+    this(urls, token, tls, patience, FIRST_DEADLINE);
+  }
+
+  RetryingSender(
+      List<URI> urls, String token, SSLContext tls, Duration patience, Duration firstDeadline) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no server");
     }
     this.token = token;
     this.patience = patience;
+    this.firstDeadline = firstDeadline;
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -96,7 +114,7 @@ final class RetryingSender implements AutoCloseable {
                         StandardOpenOption.WRITE,
                         StandardOpenOption.CREATE,
                         StandardOpenOption.TRUNCATE_EXISTING),
-                    _ -> new byte[0]));
+                    _ -> file.toFile().length() == 0 ? new byte[0] : "{}".getBytes(UTF_8)));
   }
 
   private HttpResponse<byte[]> send(
@@ -104,13 +122,23 @@ final class RetryingSender implements AutoCloseable {
       throws ClusterException, InterruptedException {
     long start = System.nanoTime();
     int silences = 0;
+    // A rebuild takes as long as the archive does to read.
+    Duration allowed = path.startsWith("/admin/") ? LONGEST_CALL : firstDeadline;
+    long excusedUntil = start;
     for (int attempt = 1; ; attempt++) {
       ServerHealth server = next();
       ClusterException failure;
       long pauseMillis = attempt < Math.min(servers.size(), 3) ? 0 : 300;
       try {
         HttpResponse<byte[]> response =
-            attempt(server, allowedSilence(silences, body), method, path, body, reader);
+            attempt(
+                server,
+                allowedSilence(silences, body),
+                new AttemptDeadline(allowed.plus(waitOf(path))),
+                method,
+                path,
+                body,
+                reader);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
@@ -125,6 +153,10 @@ final class RetryingSender implements AutoCloseable {
         }
       } catch (IOException e) {
         server.failed();
+        if (e instanceof AttemptDeadline.Passed) {
+          allowed = allowed.multipliedBy(DEADLINE_GROWTH);
+          excusedUntil = System.nanoTime() + allowed.toNanos();
+        }
         silences += e instanceof HttpTimeoutException ? 1 : 0;
         failure = new ClusterException(0, server.url() + " does not answer: " + e);
         if (isRefusedCertificate(e)) {
@@ -132,13 +164,35 @@ final class RetryingSender implements AutoCloseable {
         }
       }
       long now = System.nanoTime();
-      long failing = now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
+      // While an attempt that was given up may go on, that can be why the next is refused.
+      long failing =
+          now - excusedUntil < 0
+              ? 0
+              : now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
       boolean dead = failing > patience.toNanos() && attempt >= Math.min(servers.size(), 3);
       if (dead || now - start > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
         throw failure;
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));
     }
+  }
+
+  private static Duration waitOf(String path) {
+    Matcher wait = WAIT.matcher(path);
+    return Duration.ofSeconds(wait.find() ? Long.parseLong(wait.group(1)) : 0);
+  }
+
+  /** An answer with no stated length ends with its connection, wherever that is cut. */
+  private static HttpResponse<byte[]> whole(HttpResponse<byte[]> answer) throws IOException {
+    boolean isFramed =
+        Stream.of("Content-Length", "Transfer-Encoding")
+            .anyMatch(name -> answer.headers().firstValue(name).isPresent());
+    if (answer.statusCode() < 300
+        && answer.statusCode() != 204
+        && (answer.body().length == 0 || !isFramed && !JSON.readTree(answer.body()).isObject())) {
+      throw new IOException("the answer is cut short");
+    }
+    return answer;
   }
 
   /** Waiting would not mend that. */
@@ -175,21 +229,27 @@ final class RetryingSender implements AutoCloseable {
   private HttpResponse<byte[]> attempt(
       ServerHealth server,
       Duration allowedSilence,
+      AttemptDeadline deadline,
       String method,
       String path,
       BodyPublisher body,
       BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
-    var request = request(server, path).method(method, body);
+    var request = request(server, path).method(method, deadline.watching(body));
     if (!method.equals("GET") && path.startsWith("/v1/")) {
       HttpResponse<byte[]> position =
-          exchange(server, allowedSilence, request(server, POSITION), BodyHandlers.ofByteArray());
+          exchange(
+              server,
+              allowedSilence,
+              deadline,
+              request(server, POSITION),
+              BodyHandlers.ofByteArray());
       if (position.statusCode() != 200) {
         return position;
       }
       request.header("Cutcheck-Sent-At", JSON.readTree(position.body()).path("position").asText());
     }
-    return exchange(server, allowedSilence, request, reader);
+    return exchange(server, allowedSilence, deadline, request, reader);
   }
 
   private HttpRequest.Builder request(ServerHealth server, String path) {
@@ -200,24 +260,24 @@ final class RetryingSender implements AutoCloseable {
   private HttpResponse<byte[]> exchange(
       ServerHealth server,
       Duration allowedSilence,
+      AttemptDeadline deadline,
       HttpRequest.Builder request,
       BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
-    var answer = http.sendAsync(request.build(), reader);
+    var answer = http.sendAsync(request.build(), deadline.watching(reader));
     try {
-      for (Duration waited = LOOK_EVERY;
-          waited.compareTo(LONGEST_CALL) < 0;
-          waited = waited.plus(LOOK_EVERY)) {
+      for (Duration waited = LOOK_EVERY; ; waited = waited.plus(LOOK_EVERY)) {
         try {
-          return answer.get(LOOK_EVERY.toMillis(), MILLISECONDS);
+          return whole(answer.get(LOOK_EVERY.toMillis(), MILLISECONDS));
         } catch (TimeoutException slow) {
+          deadline.check();
           if (server.silence().compareTo(allowedSilence) > 0
               && waited.compareTo(allowedSilence) > 0) {
             throw new HttpTimeoutException("silent for " + allowedSilence.toMillis() + " ms");
           }
         }
       }
-      throw new IOException("no answer in " + LONGEST_CALL.toMinutes() + " minutes");
+
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
     } finally {

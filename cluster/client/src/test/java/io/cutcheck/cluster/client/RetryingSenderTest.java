@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What is repeated and what is not, against plain HTTP servers that fail in given ways. */
@@ -119,6 +120,48 @@ class RetryingSenderTest {
           assertThat(sender.send("PUT", "/path", ofString("")).statusCode()).isEqualTo(200);
         }
       }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void anAttemptThatGetsNoAnswerIsRepeatedThoughItsAddressAnswersProbes() throws Exception {
+    URI balancer = answering(200);
+    var attempts = new AtomicInteger();
+    servers
+        .getFirst()
+        .createContext(
+            "/frozen-once",
+            call -> {
+              if (attempts.incrementAndGet() > 1) {
+                answer(call, 201);
+              }
+            });
+
+    try (var sender =
+        new RetryingSender(List.of(balancer), null, null, PATIENT, Duration.ofMillis(300))) {
+      assertThat(sender.send("PUT", "/frozen-once", ofString("body")).statusCode()).isEqualTo(201);
+    }
+  }
+
+  @Test
+  void anEmptyAnswerIsAFailedAttempt() throws Exception {
+    URI server = answering(200);
+    var attempts = new AtomicInteger();
+    servers
+        .getFirst()
+        .createContext(
+            "/cut-once",
+            call -> {
+              if (attempts.incrementAndGet() > 1) {
+                answer(call, 200);
+              } else {
+                call.sendResponseHeaders(200, -1);
+              }
+            });
+
+    try (var sender = new RetryingSender(List.of(server), null, null, PATIENT)) {
+      assertThat(sender.send("GET", "/cut-once", ofString("")).body()).isNotEmpty();
     }
   }
 
