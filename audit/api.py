@@ -43,6 +43,11 @@ class Transport:
                 if connection.sock is None:  # Otherwise the node may have refused without reading the whole body.
                     raise
             reply = connection.getresponse()
+            if reply.status == 428:  # The node wants this deletion to say when it was sent.
+                status, _, position = asked = self.send(url, "GET", "/v1/cluster/position", None, headers, timeout)
+                if status != 200:
+                    return asked
+                return self.send(url, method, path, body, {**(headers or {}), "Cutcheck-Sent-At": json.loads(position)["position"]}, timeout)
             return reply.status, reply.headers, reply.read()
         except (OSError, http.client.HTTPException) as failure:
             return 0, {}, repr(failure).encode()

@@ -58,7 +58,7 @@ class Client:
             connection.close()
         self._connections.clear()
 
-    def _attempt(self, url, method, path, body, timeout, hold, entry):
+    def _attempt(self, url, method, path, body, timeout, hold, entry, dated=()):
         """On a connection that is kept open between calls, and closed when its call is given up."""
         connection = self._connections.pop(url, None)
         try:
@@ -68,7 +68,7 @@ class Client:
             connection.sock.settimeout(timeout)
             entry["sent"] = True
             connection.putrequest(method, path)
-            for header in [("Authorization", "Bearer " + self._token), ("Content-Length", len(body))] + [("Expect", "100-continue")] * bool(hold):
+            for header in [("Authorization", "Bearer " + self._token), ("Content-Length", len(body)), *dated] + [("Expect", "100-continue")] * bool(hold):
                 connection.putheader(*header)
             connection.endheaders(None if hold else body)
             if hold:
@@ -88,6 +88,11 @@ class Client:
             return entry.update(status=0, failure=type(failure).__name__)
         if not response.will_close:
             self._connections[url] = connection
+        if response.status == 428 and method == "DELETE" and not dated:  # The node wants this call to say when it was sent.
+            self._attempt(url, "GET", "/v1/cluster/position", b"", timeout, None, asked := {"op": "position"})
+            if asked["status"] != 200:
+                return entry.update(status=0, failure="no position")
+            return self._attempt(url, method, path, body, timeout, None, entry, [("Cutcheck-Sent-At", asked["reply"]["position"])])
         entry["status"] = response.status
         entry.update({key: response.getheader(key) for key in ("Content-Type", "Retry-After", "Location") if response.getheader(key)})
         if "json" in entry.get("Content-Type", "") and (entry["op"], response.status) != ("backup", 200):

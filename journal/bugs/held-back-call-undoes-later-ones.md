@@ -1,6 +1,6 @@
 # A call that was held back on its way undid later ones
 
-Status: open for clients that do not send the header
+Status: for clients that do not send the header, see [the later fix](late-plain-delete-destroys-new-run.md)
 
 ## How it showed
 

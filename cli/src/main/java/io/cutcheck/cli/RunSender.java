@@ -181,7 +181,9 @@ final class RunSender implements AutoCloseable {
     callsOfMany.acquire();
     try {
       requireRunning();
-      return uploader.uploadTogether(some.stream().map(run -> run.logs().orElseThrow()).toList());
+      var folders = new LinkedHashMap<String, Path>();
+      some.forEach(run -> folders.put(run.name(), run.path()));
+      return uploader.uploadTogether(folders);
     } finally {
       callsOfMany.release();
     }

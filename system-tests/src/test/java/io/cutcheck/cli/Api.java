@@ -97,8 +97,16 @@ record Api(URI node) {
     return HttpRequest.newBuilder(URI.create(node + path)).timeout(Duration.ofMinutes(3));
   }
 
+  /** It does what a 428 asks for. */
   Answer send(HttpRequest.Builder request) throws Exception {
-    return new Answer(HTTP.send(request.build(), BodyHandlers.ofByteArray()));
+    var answer = new Answer(HTTP.send(request.build(), BodyHandlers.ofByteArray()));
+    if (answer.status() != 428) {
+      return answer;
+    }
+    String position = persist("/v1/cluster/position").json().path("position").asText();
+    return new Answer(
+        HTTP.send(
+            request.header("Cutcheck-Sent-At", position).build(), BodyHandlers.ofByteArray()));
   }
 
   /** The first answer that is not 503, as a client gets it that heeds Retry-After. */

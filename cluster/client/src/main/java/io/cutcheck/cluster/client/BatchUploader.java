@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.StringJoiner;
 
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
@@ -31,6 +34,10 @@ import java.util.Map;
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
   private static final int ROUNDS = 3;
+
+  /** A node takes 8 KiB of headers. Beside very long tags, many origins don't fit. */
+  private static final int LONGEST_PATH = 7000;
+
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
 
   /** What became of an upload, and under which name. */
@@ -56,7 +63,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
     try (PackedRun packed = pack(run, logs)) {
-      return send(run, ofFile(packed.file()), null);
+      return send(run, ofFile(packed.file()), null, Origins.of(run, logs));
     } catch (RejectedRun e) {
       return new NamedResult(run, UploadResult.rejected(run, e));
     }
@@ -67,14 +74,26 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
    * are by those names. A run that has none is to be uploaded by itself, which also tells what is
    * wrong.
    */
-  public Map<String, NamedResult> uploadTogether(List<RunSource> folders)
+  public Map<String, NamedResult> uploadTogether(SequencedMap<String, Path> folders)
       throws IOException, InterruptedException {
-    String path =
-        "/v1/batches/" + ClusterClient.escape(options.batch()) + "/runs" + options.parameters(true);
+
     var results = new HashMap<String, NamedResult>();
-    List<RunSource> left = folders;
+    List<RunSource> left =
+        folders.entrySet().stream().map(it -> RunSource.of(it.getKey(), it.getValue())).toList();
     for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
+      var origins = new StringJoiner("-");
+      for (RunSource run : left) {
+        origins.add(Origins.of(run.name(), folders.get(run.name())).toString());
+      }
+      String path =
+          "/v1/batches/"
+              + ClusterClient.escape(options.batch())
+              + "/runs"
+              + options.parameters(true).add("origin", origins);
+      if (path.length() > LONGEST_PATH) {
+        break;
+      }
       var tar = new ByteArrayOutputStream();
       try {
         TarOfRuns.write(left, tar);
@@ -116,7 +135,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
     } catch (IOException | RejectedRun e) {
       try {
         if (options.batch() != null) {
-          send(run, ofString(NO_TAR), null);
+          send(run, ofString(NO_TAR), null, Origins.of(run, logs));
         }
       } catch (IOException untold) {
         e.addSuppressed(untold);
@@ -127,18 +146,23 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Has the cluster fetch a tar or a folder of logs from a bucket. */
   public NamedResult upload(S3Location logs) throws IOException, InterruptedException {
-    return send(logs.name(), noBody(), logs);
+    return send(logs.name(), noBody(), logs, Origins.of(logs));
   }
 
   /**
    * Logs with an illegal name are sent though they will be refused, since their batch must hear of
    * them.
    */
-  private NamedResult send(String run, BodyPublisher tar, S3Location from)
+  private NamedResult send(String run, BodyPublisher tar, S3Location from, UploadOrigin origin)
       throws IOException, InterruptedException {
     String message = "on a cluster, a name must match " + NameRule.RULE;
     try {
-      NamedResult result = cluster.put(run, tar, from, options, true);
+      NamedResult result =
+          cluster.put(
+              run,
+              tar,
+              options.parameters(true).add("from", from).add("origin", origin),
+              options.batch());
       if (NameRule.isValid(run)) {
         return result;
       }

@@ -66,13 +66,8 @@ public final class ClusterClient implements AutoCloseable {
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
-      return put(
-              run,
-              ofFile(packed.file()),
-              null,
-              new UploadOptions(suite, batch, Map.of(), false),
-              false)
-          .result();
+      var parameters = new QueryString().add("suite", suite).add("origin", Origins.of(run, logs));
+      return put(run, ofFile(packed.file()), parameters, batch).result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }
@@ -89,14 +84,10 @@ public final class ClusterClient implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Sends the tar, or has the cluster fetch the logs {@code from} a bucket, if that is not null.
-   */
-  NamedResult put(
-      String run, BodyPublisher tar, S3Location from, UploadOptions options, boolean qualify)
+  /** Sends one upload. The batch may be null. */
+  NamedResult put(String run, BodyPublisher tar, QueryString parameters, String batch)
       throws IOException, InterruptedException {
-    var parameters = options.parameters(qualify).add("from", from).add("batch", options.batch());
-    var response = servers.send("PUT", runPath(run) + parameters, tar);
+    var response = servers.send("PUT", runPath(run) + parameters.add("batch", batch), tar);
     int status = response.statusCode();
     JsonNode body =
         status == 409 || status == 422 ? JSON.readTree(response.body()) : json(response);

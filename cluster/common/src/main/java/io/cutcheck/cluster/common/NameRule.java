@@ -3,6 +3,7 @@ package io.cutcheck.cluster.common;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The rule for the names of runs, suites and batches. It makes them safe in any path. */
 public final class NameRule {
@@ -16,6 +17,7 @@ public final class NameRule {
   public static final String BEYOND = "\u007f";
 
   private static final Pattern NAME = Pattern.compile(RULE);
+  private static final int MOST_QUALIFIED = 16;
   private static final int HASH_DIGITS = LONGEST - KEPT_IF_SHORTENED;
 
   private NameRule() {}
@@ -31,6 +33,15 @@ public final class NameRule {
         ? name
         : name.substring(0, KEPT_IF_SHORTENED)
             + Sha256.of(name.getBytes(UTF_8)).hash().substring(0, HASH_DIGITS);
+  }
+
+  /**
+   * {@code RUN@BATCH}, {@code RUN@BATCH@BATCH} and so on, for runs that outlive batches of one
+   * name.
+   */
+  public static Stream<String> allQualified(String run, String batch) {
+    return Stream.iterate(qualified(run, batch), name -> qualified(name, batch))
+        .limit(MOST_QUALIFIED);
   }
 
   public static String require(String name) {

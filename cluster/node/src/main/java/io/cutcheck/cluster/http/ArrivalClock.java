@@ -94,7 +94,9 @@ public final class ArrivalClock implements AutoCloseable {
   void handle(HttpCall call, Routes.Handler handler) throws IOException, InterruptedException {
     Optional<String> stated = call.requestHeader(SENT_AT);
     call.arrivedAs(
-        stated.isPresent() ? Call.at(parse(stated.get())) : arrivalOf(call.beganAtNanos()));
+        stated.isPresent()
+            ? Call.at(parse(stated.get()))
+            : arrivalOf(call.beganAtNanos()).asUndated());
     handler.handle(call);
   }
 

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
@@ -42,6 +43,7 @@ final class BulkUpload {
 
   private final HttpCall call;
   private final Call sent;
+  private final Map<String, UploadOrigin> origins;
   private final String batch;
   private final TarOfRuns tar;
   private final UploadIntake intake;
@@ -67,7 +69,8 @@ final class BulkUpload {
     this.scratch = scratch;
     this.mostBytesARun = mostBytesARun;
     sent = call.asSent();
-    call.isBadlyEncoded(); // Parses the parameters, before several threads ask for them.
+    // This also parses the parameters, before several threads ask for them.
+    origins = UploadCall.origins(call, tar.names());
 
     refusals = intake.router().refusals();
   }
@@ -121,7 +124,7 @@ final class BulkUpload {
                   run,
                   Problem.Code.MALFORMED,
                   "it is a file or a link, and the tar must have one folder for each run");
-      refusals.rejected(sent, batch, run, receipt);
+      refusals.rejected(sent(run), batch, run, receipt);
       throw UploadCall.rejected(run, receipt);
     }
     return null;
@@ -134,12 +137,12 @@ final class BulkUpload {
     }
 
     try {
-      UploadCall upload = UploadCall.of(call, batch, lookup, intake);
+      UploadCall upload = UploadCall.of(call, batch, lookup, intake, origins);
       UploadTargets.Targets targets = upload.targets(runs);
       var arrived = new ArrayList<ArrivedUpload>();
       for (String run : runs) {
 
-        arrived.add(upload.arrived(sent, targets.places().get(arrived.size()), tars.get(run)));
+        arrived.add(upload.arrived(sent(run), targets.places().get(arrived.size()), tars.get(run)));
       }
       List<PackReceipt> packed = intake.pack(arrived);
       answerEach(
@@ -158,12 +161,17 @@ final class BulkUpload {
           runs,
           at ->
               () -> {
-                refusals.rejected(sent, batch, runs.get(at), UploadCall.refused(runs.get(at), why));
+                refusals.rejected(
+                    sent(runs.get(at)), batch, runs.get(at), UploadCall.refused(runs.get(at), why));
                 throw why;
               });
     } catch (IOException e) {
       runs.forEach(run -> answers.put(run, failed(run, new HttpProblem(503, e.getMessage()))));
     }
+  }
+
+  private Call sent(String run) {
+    return sent.from(origins.get(run));
   }
 
   private synchronized boolean clientHasGone() {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
@@ -191,7 +192,8 @@ final class RequestDispatcher extends Handler.Abstract {
   private static HttpProblem problem(String pattern, Throwable failure) {
     return switch (failure) {
       case HttpProblem problem -> problem;
-      case Unavailable e -> new HttpProblem(503, e.getMessage());
+      case Unavailable e ->
+          new HttpProblem(Refusal.is(Refusal.Kind.UNDATED, e) ? 428 : 503, e.getMessage());
       case InterruptedException _ -> new HttpProblem(503, "this node is stopping");
       case IOException _, OutOfMemoryError _ -> {
         LOG.warn("{} failed: {}", pattern, failure.toString());

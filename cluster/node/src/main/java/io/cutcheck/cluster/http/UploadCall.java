@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.upload.ArrivedUpload;
@@ -17,6 +18,7 @@ import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,13 +31,35 @@ record UploadCall(
     String batch,
     SuiteChoice suite,
     Map<String, String> tags,
-    boolean qualify) {
+    boolean qualify,
+    Map<String, UploadOrigin> origins) {
   /** Fails if a parameter is wrong. The batch may be null. */
-  static UploadCall of(HttpCall call, String batch, ResourceLookup lookup, UploadIntake intake) {
+  static UploadCall of(
+      HttpCall call,
+      String batch,
+      ResourceLookup lookup,
+      UploadIntake intake,
+      Map<String, UploadOrigin> origins) {
     call.parameter("suite").ifPresent(call.caller()::requireOwn);
     SuiteChoice suite =
         call.nameParameter("suite").map(name -> ResourceLookup.choice(call, name)).orElse(null);
-    return new UploadCall(lookup, intake, batch, suite, call.tags(), call.flag("qualify"));
+    return new UploadCall(lookup, intake, batch, suite, call.tags(), call.flag("qualify"), origins);
+  }
+
+  /**
+   * The {@code origin} parameter has one for each run, in their order. It is read before the other
+   * parameters, since a refusal of those needs it, and so whatever is wrong with it counts as
+   * unknown.
+   */
+  static Map<String, UploadOrigin> origins(HttpCall call, List<String> runs) {
+    String[] given =
+        call.isBadlyEncoded() ? new String[0] : call.parameter("origin").orElse("").split("-");
+    var origins = new HashMap<String, UploadOrigin>();
+    for (int at = 0; given.length == runs.size() && at < given.length; at++) {
+      String run = runs.get(at);
+      UploadOrigin.parse(given[at]).ifPresent(origin -> origins.put(run, origin));
+    }
+    return origins;
   }
 
   /** Fails unless the suite may be checked. */
@@ -59,7 +83,7 @@ record UploadCall(
   }
 
   private UploadTargets query(List<String> runs) {
-    return new UploadTargets(runs, batch, suite == null ? null : suite.name(), qualify);
+    return new UploadTargets(runs, batch, suite == null ? null : suite.name(), qualify, origins);
   }
 
   private UploadTargets.Targets withSuite(UploadTargets.Targets targets) throws Unavailable {
@@ -71,7 +95,7 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException {
-    UploadTargets.Place place = usual.otherwise() == null ? usual : usual.forTar(tar.blob().hash());
+    UploadTargets.Place place = !usual.dependsOnTar() ? usual : usual.forTar(tar.blob().hash());
     long nonce = ThreadLocalRandom.current().nextLong();
     return new ArrivedUpload(
         new UploadRequest(sent, place.name(), suite, batch, tags, nonce, null), place.run(), tar);

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
@@ -84,7 +85,8 @@ public final class UploadRoutes {
   private void upload(HttpCall call, String run, String batch)
       throws IOException, InterruptedException {
     long arrivedAt = stages.now();
-    UploadCall upload = UploadCall.of(call, batch, lookup, intake);
+    UploadCall upload =
+        UploadCall.of(call, batch, lookup, intake, UploadCall.origins(call, List.of(run)));
     UploadTargets.Targets targets = upload.targets(run, call.sentBy());
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
@@ -93,7 +95,8 @@ public final class UploadRoutes {
     UploadCall.Stored stored;
     try (ReceivedUpload received = receive(call)) {
       stages.end(Stage.RECEIVING, arrivedAt);
-      ArrivedUpload arrived = upload.arrived(call.asSent(), targets.places().getFirst(), received);
+      ArrivedUpload arrived =
+          upload.arrived(asSent(call, run), targets.places().getFirst(), received);
       stored =
           upload.finish(
               run, targets.suite(), arrived, intake.packWithOthers(arrived), call::clientHasGone);
@@ -164,8 +167,12 @@ public final class UploadRoutes {
   private void tellBatch(HttpCall call, String run, String batch, UploadReceipt receipt)
       throws IOException {
     if (batch != null) {
-      router.refusals().rejected(call.asSent(), batch, run, receipt);
+      router.refusals().rejected(asSent(call, run), batch, run, receipt);
     }
+  }
+
+  private static Call asSent(HttpCall call, String run) throws IOException {
+    return call.asSent().from(UploadCall.origins(call, List.of(run)).get(run));
   }
 
   private RejectedRun tooLarge(long leastBytes) throws IOException {

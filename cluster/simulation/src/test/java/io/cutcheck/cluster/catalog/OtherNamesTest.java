@@ -88,4 +88,44 @@ class OtherNamesTest {
     assertThat(client.send(heldBack)).isEqualTo(UploadOutcome.Kind.REFUSED);
     assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0, 0));
   }
+
+  @Test
+  void anotherTarThatFailsAsTheExpiredOneDidTakesItsPlace() {
+    expire("r", "hn");
+
+    client.run(client.upload("r", "packed anew", "b", null, Map.of()));
+    client.run(client.publish(client.checks().getFirst(), "hn"));
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 0, 0));
+  }
+
+  @Test
+  void oneThatPassesDoesNot() {
+    expire("r", "hn");
+
+    client.run(client.upload("r", "other", "b", null, Map.of()));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1, 0));
+  }
+
+  @Test
+  void deletingAnExpiredRunTakesItOutOfItsBatch() {
+    expire("r", "nn");
+
+    assertThat(client.run(new DeleteRun(client.now(), "r"))).isTrue();
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 0, 0, 0));
+  }
+
+  @Test
+  void deletingALaterRunOfItsNameDoesNotEvenIfRepeated() {
+    expire("r", "hn");
+    client.run(client.upload("r", "other", "later", null, Map.of()));
+
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(new DeleteRun(client.now(), "r"));
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 1, 0, 0));
+  }
 }

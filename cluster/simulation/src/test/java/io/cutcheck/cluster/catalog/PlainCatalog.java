@@ -40,6 +40,7 @@ final class PlainCatalog {
   private static final class Member {
     String logs;
     Run run;
+    Run expired;
     boolean kept;
     final SortedMap<String, String> tags = new TreeMap<>();
     final SortedMap<String, String> asked = new TreeMap<>();
@@ -52,10 +53,12 @@ final class PlainCatalog {
     long minute;
     final SortedMap<String, Member> members = new TreeMap<>();
     final Set<String> rejections = new TreeSet<>();
+    final Map<String, Map<String, String>> replaced = new TreeMap<>();
   }
 
   private final SortedMap<String, Run> runs = new TreeMap<>();
   private final SortedMap<String, Batch> batches = new TreeMap<>();
+  private final Map<String, Run> lastOfName = new TreeMap<>();
   private int edits = 1;
   private long minute;
 
@@ -70,6 +73,7 @@ final class PlainCatalog {
     if (run.logs != null && !run.logs.equals(logs)) {
       return false;
     }
+    lastOfName.put(name, run);
     run.logs = logs;
     run.minute = minute;
     run.reprieved = false;
@@ -83,9 +87,10 @@ final class PlainCatalog {
     batch.members.computeIfPresent(name, (_, old) -> old.kept ? null : old);
     batch.rejections.removeAll(List.of(name, name + "+again"));
     if (batch.members.get(name) instanceof Member old && !old.logs.equals(logs)) {
-      batch.members.remove(name);
-      if (old.asked.values().stream().anyMatch(letters -> !letters.matches("n*"))) {
-        batch.rejections.add(name + "+expired");
+      old.tags.clear();
+      if (old.asked.values().stream().anyMatch(letters -> !letters.matches("n*"))
+          && batch.rejections.add(name + "+expired")) {
+        batch.replaced.put(name, Map.copyOf(old.asked));
       }
     }
     Member member = batch.members.computeIfAbsent(name, _ -> new Member());
@@ -100,6 +105,7 @@ final class PlainCatalog {
     member.logs = logs;
     member.run = run;
     member.tags.putAll(tags);
+    reviewReplacements(name);
     if (checked) {
       ask(batch, member);
     }
@@ -168,6 +174,18 @@ final class PlainCatalog {
       letters.setCharAt(at, news.charAt(at) == 'r' ? letters.charAt(at) : news.charAt(at));
     }
     set(runs.get(name), version, letters.toString());
+    reviewReplacements(name);
+  }
+
+  /** Other logs that end as the expired ones did hide nothing. */
+  private void reviewReplacements(String name) {
+    for (Batch batch : batches.values()) {
+      if (batch.members.get(name) instanceof Member member
+          && member.asked.equals(batch.replaced.get(name))
+          && member.asked.values().stream().allMatch(letters -> letters.matches("[nh]*"))) {
+        batch.rejections.remove(name + "+expired");
+      }
+    }
   }
 
   void pin(String name, boolean pinned) {
@@ -177,8 +195,12 @@ final class PlainCatalog {
   }
 
   void delete(String name) {
-    if (runs.remove(name) instanceof Run run) {
-      batches.values().forEach(batch -> batch.members.values().removeIf(it -> it.run == run));
+    runs.remove(name);
+    if (lastOfName.remove(name) instanceof Run run) {
+      batches
+          .values()
+          .forEach(
+              batch -> batch.members.values().removeIf(it -> it.run == run || it.expired == run));
     }
   }
 
@@ -244,6 +266,7 @@ final class PlainCatalog {
         batches
             .values()
             .forEach(batch -> batch.members.values().removeIf(it -> it.kept && it.run == run));
+        membersOf(run).forEach(member -> member.expired = run);
         membersOf(run).forEach(member -> member.run = null);
         runs.remove(entry.getKey());
       }

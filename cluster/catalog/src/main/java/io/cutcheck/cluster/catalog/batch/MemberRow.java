@@ -1,7 +1,10 @@
 package io.cutcheck.cluster.catalog.batch;
 
 import io.cutcheck.cluster.catalog.run.Tags;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A run in one batch.
@@ -10,6 +13,7 @@ import java.util.List;
  * @param setAt the block of its last upload to this batch
  * @param tags those that this batch was sent
  * @param warnings those of a repeated upload, which no report has
+ * @param sent has nothing if 3.0 wrote the row
  */
 public record MemberRow(
     String run,
@@ -19,8 +23,47 @@ public record MemberRow(
     boolean expired,
     long setAt,
     Tags tags,
-    List<String> warnings) {
+    List<String> warnings,
+    Sent sent) {
+  /**
+   * What this batch was last sent.
+   *
+   * @param tarHash null unless the stored run has the same logs in another tar
+   * @param origin or null
+   */
+  public record Sent(String tarHash, UploadOrigin origin) {}
+
+  public MemberRow {
+    sent = Objects.requireNonNullElse(sent, new Sent(null, null));
+  }
+
+  /** One of which only the stored run is known. */
+  public MemberRow(
+      String run,
+      long runId,
+      String tarHash,
+      int events,
+      boolean expired,
+      long setAt,
+      Tags tags,
+      List<String> warnings) {
+    this(run, runId, tarHash, events, expired, setAt, tags, warnings, null);
+  }
+
+  /** Those that are known to have its logs. */
+  public Stream<String> tars() {
+    return Stream.of(tarHash, sent.tarHash).filter(Objects::nonNull);
+  }
+
+  /**
+   * For an upload from the same place. In another form it is a copy, whatever its tar. In the same
+   * form it may be a later run that was written there.
+   */
+  public boolean hasOtherFormThan(UploadOrigin origin) {
+    return !sent.origin.form().equals(origin.form());
+  }
+
   MemberRow afterExpiry() {
-    return new MemberRow(run, runId, tarHash, events, true, setAt, tags, warnings);
+    return new MemberRow(run, runId, tarHash, events, true, setAt, tags, warnings, sent);
   }
 }

@@ -7,13 +7,18 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The runs of each batch. A run lists the batches in which its member has not expired. */
 public final class MemberTable {
   /** By the batch's id and the run's name. */
   public static final Table<MemberRow> MEMBERS = new Table<>("member", MemberRow.class);
+
+  /** The name of the last member from each place, by the batch's id and that place. */
+  private static final Table<String> BY_PLACE = new Table<>("member-place", String.class);
 
   private static final int MOST_WARNINGS = 3;
 
@@ -27,18 +32,13 @@ public final class MemberTable {
     String batch = upload.batch();
     BatchRow row = BatchTable.require(tx, batch);
     KeptRuns.remove(tx, batch, run.name());
+    Optional<MemberRow> own = MEMBERS.get(tx, row.id(), run.name());
+    List<MemberRow> twins = own.isPresent() ? List.of() : twins(tx, row, upload);
     MemberRow old =
-        MEMBERS.get(tx, row.id(), run.name()).or(() -> expiredTwin(tx, row, upload)).orElse(null);
+        own.or(() -> twins.stream().filter(MemberRow::expired).findFirst()).orElse(null);
     String hash = run.facts().tar().hash();
-    if (old != null && old.expired() && !old.tarHash().equals(hash)) {
-      if (ResultTable.needsAttention(tx, batch, old.run())) {
-        Rejections.replaced(tx, upload);
-      }
-      remove(tx, batch, old.run());
-      old = null;
-    } else if (old != null && !old.run().equals(run.name())) {
-      ResultTable.copy(tx, batch, old.run(), run.name());
-      remove(tx, batch, old.run());
+    if (old != null && old.expired()) {
+      old = takePlace(tx, upload, old, hash) ? old : null;
     }
     List<String> warnings =
         upload.warnings().isEmpty() && old != null
@@ -46,34 +46,84 @@ public final class MemberTable {
             : upload.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
     Tags tags = (old == null ? Tags.NONE : old.tags()).with(tx, upload.call(), upload);
     int events = run.facts().events();
+    UploadOrigin origin =
+        upload.call().origin() == null && old != null
+            ? old.sent().origin()
+            : upload.call().origin();
+    var sent =
+        new MemberRow.Sent(
+            hash.equals(upload.receivedHash()) ? null : upload.receivedHash(), origin);
     put(
         tx,
         batch,
-        new MemberRow(run.name(), run.id(), hash, events, false, tx.position(), tags, warnings));
-    if (old == null) {
-      OtherNames.in(tx, MEMBERS, row, run.name())
-          .filter(other -> !other.equals(run.name()) && MEMBERS.has(tx, row.id(), other))
-          .findFirst()
-          .ifPresent(other -> Rejections.countedTwice(tx, upload, other));
-    }
+        new MemberRow(
+            run.name(), run.id(), hash, events, false, tx.position(), tags, warnings, sent));
+    twins.stream()
+        .filter(twin -> MEMBERS.has(tx, row.id(), twin.run()))
+        .findFirst()
+        .ifPresent(twin -> Rejections.countedTwice(tx, upload, twin.run()));
   }
 
   /**
-   * An upload is late if its other name has joined meanwhile, since that would have been chosen.
+   * Gives the upload an expired member's results, so that it is asked all that that was. Returns
+   * whether it is known to have the same logs.
    */
-  private static Optional<MemberRow> expiredTwin(Transaction tx, BatchRow batch, RunUpload upload) {
+  private static boolean takePlace(
+      Transaction tx, RunUpload upload, MemberRow old, String storedHash) {
+    boolean isSame =
+        old.tars().anyMatch(tar -> tar.equals(storedHash) || tar.equals(upload.receivedHash()));
+    if (!isSame
+        && (!old.warnings().isEmpty()
+            || ResultTable.needsAttention(tx, upload.batch(), old.run()))) {
+      Rejections.replaced(
+          tx,
+          upload,
+          old.warnings().isEmpty() ? ResultTable.outcome(tx, upload.batch(), old.run()) : null);
+    }
+    if (!old.run().equals(upload.run())) {
+      ResultTable.copy(tx, upload.batch(), old.run(), upload.run());
+      remove(tx, upload.batch(), old.run());
+    }
+    return isSame;
+  }
+
+  /**
+   * The members that are this run under another name. The upload is late if one has joined
+   * meanwhile, since that name would have been chosen.
+   */
+  private static List<MemberRow> twins(Transaction tx, BatchRow batch, RunUpload upload) {
+    UploadOrigin origin = upload.call().origin();
     List<MemberRow> twins =
-        OtherNames.in(tx, MEMBERS, batch, upload.run())
-            .flatMap(name -> MEMBERS.get(tx, batch.id(), name).stream())
+        Stream.concat(
+                OtherNames.in(tx, MEMBERS, batch, upload.run())
+                    .flatMap(name -> MEMBERS.get(tx, batch.id(), name).stream()),
+                from(tx, batch.id(), origin)
+                    .filter(
+                        it ->
+                            it.hasOtherFormThan(origin)
+                                || it.tars().anyMatch(upload.receivedHash()::equals))
+                    .stream())
             .toList();
     twins.forEach(twin -> upload.call().set(tx, twin.setAt(), true, "the run " + twin.run()));
-    return twins.stream().filter(MemberRow::expired).findFirst();
+    return twins;
+  }
+
+  /** The last member that came from the same place. The origin may be null. */
+  public static Optional<MemberRow> from(Rows rows, long batchId, UploadOrigin origin) {
+    return Optional.ofNullable(origin)
+        .flatMap(it -> BY_PLACE.get(rows, batchId, it.place()))
+        .flatMap(name -> MEMBERS.get(rows, batchId, name))
+        .filter(member -> member.sent().origin() != null);
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {
     BatchRow batch = BatchTable.require(tx, name);
     MemberRow old = MEMBERS.get(tx, batch.id(), member.run()).orElse(null);
+    Optional.ofNullable(old).ifPresent(it -> unindex(tx, batch.id(), it));
     MEMBERS.put(tx, member, batch.id(), member.run());
+    if (member.sent().origin() instanceof UploadOrigin origin) {
+      BY_PLACE.put(tx, member.run(), batch.id(), origin.place());
+    }
     TagIndex.update(tx, member.run(), indexed(old), indexed(member));
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
   }
@@ -113,6 +163,17 @@ public final class MemberTable {
     ResultTable.removeAll(tx, batchId, member.run());
     MEMBERS.delete(tx, batchId, member.run());
     TagIndex.update(tx, member.run(), indexed(member), Tags.NONE);
+    unindex(tx, batchId, member);
+  }
+
+  private static void unindex(Transaction tx, long batchId, MemberRow member) {
+    if (member.expired()) {
+      ExpiredMembers.remove(tx, batchId, member.run());
+    }
+    if (member.sent().origin() instanceof UploadOrigin origin
+        && BY_PLACE.get(tx, batchId, origin.place()).equals(Optional.of(member.run()))) {
+      BY_PLACE.delete(tx, batchId, origin.place());
+    }
   }
 
   private static Tags indexed(MemberRow member) {

@@ -8,10 +8,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Within a batch, {@code RUN} and {@code RUN@BATCH} mean one run. Which of them {@code submit} gets
- * depends on what other batches have just then.
+ * Within a batch, {@code RUN}, {@code RUN@BATCH} and that qualified again mean one run. Which of
+ * them {@code submit} gets depends on what other batches have just then.
  */
-final class OtherNames {
+public final class OtherNames {
   private OtherNames() {}
 
   /** The other names that the run may have in a table whose keys are the batch's id and a name. */
@@ -28,7 +28,19 @@ final class OtherNames {
       bare = Stream.concat(bare, alike.map(row -> (String) row.key().parts().getLast()));
     }
     return Stream.concat(
-        bare.filter(name -> NameRule.qualified(name, batch.name()).equals(run)),
-        Stream.of(NameRule.qualified(run, batch.name())));
+        bare.filter(name -> NameRule.allQualified(name, batch.name()).anyMatch(run::equals)),
+        longer(rows, table, batch, run));
+  }
+
+  /** Those of them that qualify this name, and that the table has. */
+  public static Stream<String> longer(Rows rows, Table<?> table, BatchRow batch, String run) {
+    String first = NameRule.qualified(run, batch.name());
+    String common = first.substring(0, Math.min(first.length(), NameRule.KEPT_IF_SHORTENED));
+    return rows.scan(
+                table.key(batch.id(), common), table.key(batch.id(), common + NameRule.BEYOND), 1)
+            .isEmpty()
+        ? Stream.empty()
+        : NameRule.allQualified(run, batch.name())
+            .filter(name -> table.has(rows, batch.id(), name));
   }
 }

@@ -31,7 +31,7 @@ public record Reject(
       label = Rejections.again(label);
     }
     call.set(tx, mended, !Rejections.REJECTIONS.has(tx, id, label), "the upload " + label);
-    Rejections.add(tx, batch, label, problem, time);
+    Rejections.add(tx, batch, label, problem, time, run == null ? null : call.origin());
     return null;
   }
 }

@@ -8,13 +8,17 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Each batch's rejections. One goes by its run's name, and an upload of that name mends it. Where a
- * member has that name it is {@code RUN+again}. Where the name was at fault it goes by the tar, as
- * {@code logs+HASH}, and that tar mends it under any name.
+ * Each batch's rejections. One goes by its run's name, and an upload of that name from the same
+ * origin mends it. Where a member has that name it is {@code RUN+again}. Where the name was at
+ * fault it goes by the tar, as {@code logs+HASH}, and that tar mends it under any name.
  */
 public final class Rejections {
   /** By the batch's id and the rejection's name. */
@@ -23,6 +27,13 @@ public final class Rejections {
   private static final int HASH_DIGITS = 16;
   private static final String LOST = "lost";
   private static final String TWICE = "+twice";
+  private static final String EXPIRED = "+expired";
+  private static final String NAMESAKE =
+      "; a run of this name from elsewhere mends that only if the batch declares its size";
+  private static final int MOST_ORIGINS = 100;
+
+  /** Stands for the origins beyond those. */
+  private static final UploadOrigin FURTHER = new UploadOrigin("", "", "");
 
   private Rejections() {}
 
@@ -64,14 +75,55 @@ public final class Rejections {
     OtherNames.in(tx, REJECTIONS, batch, upload.run())
         .filter(alias -> !MemberTable.MEMBERS.has(tx, batch.id(), alias))
         .forEach(labels::add);
+    var unmended = new ArrayList<Rejection>();
     for (String label : labels) {
       if (REJECTIONS.get(tx, batch.id(), label).orElse(null) instanceof Rejection old
           && (own.contains(label) || !upload.call().isSurelyBefore(old.setAt()))) {
         upload.call().set(tx, old.setAt(), true, "the rejection of " + label);
         remove(tx, batch.name(), label);
         Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? upload.run() : label));
+        remainder(batch, old, upload).ifPresent(unmended::add);
       }
     }
+    unmended.forEach(rest -> merge(tx, batch.name(), rest));
+  }
+
+  /**
+   * What the upload leaves of a rejection, since it may be another shard's run of the same name. In
+   * a batch that declares its size, the run that is then missing shows anyway.
+   */
+  private static Optional<Rejection> remainder(BatchRow batch, Rejection old, RunUpload upload) {
+    UploadOrigin own = upload.call().origin();
+    List<UploadOrigin> others =
+        old.origins().stream().filter(it -> own == null || !own.repeats(it)).toList();
+    if (others.isEmpty() || batch.declared().runs().value() != null) {
+      return Optional.empty();
+    }
+    ObjectNode problem = old.problem().deepCopy();
+    problem.put("message", problem.path("message").asText().replace(NAMESAKE, "") + NAMESAKE);
+    return Optional.of(
+        new Rejection(again(upload.run()), problem, old.time(), old.setAt(), others, null));
+  }
+
+  /** It takes the place of one of its name, but keeps that one's origins. */
+  private static void merge(Transaction tx, String batch, Rejection added) {
+    var origins = new LinkedHashSet<UploadOrigin>();
+    REJECTIONS
+        .get(tx, BatchTable.require(tx, batch).id(), added.name())
+        .ifPresent(old -> origins.addAll(old.origins()));
+    for (UploadOrigin origin : added.origins()) {
+      origins.add(origins.size() < MOST_ORIGINS || origins.contains(origin) ? origin : FURTHER);
+    }
+    put(
+        tx,
+        batch,
+        new Rejection(
+            added.name(),
+            added.problem(),
+            added.time(),
+            added.setAt(),
+            List.copyOf(origins),
+            null));
   }
 
   /** No repetition gets past a run's limits, and the batch must not pass without that run. */
@@ -81,14 +133,50 @@ public final class Rejections {
     }
     BatchRow batch = BatchTable.open(tx, upload.call(), upload.batch(), upload.time());
     if (!MemberTable.MEMBERS.has(tx, batch.id(), upload.run())) {
-      add(tx, batch.name(), upload.run(), problem("too_large", why), upload.time());
+      add(
+          tx,
+          batch.name(),
+          upload.run(),
+          problem("too_large", why),
+          upload.time(),
+          upload.call().origin());
     }
   }
 
-  /** Other logs take the place of an expired member that needed attention. Nothing mends that. */
-  static void replaced(Transaction tx, RunUpload upload) {
-    String message = "other logs have replaced a run that did not pass; delete the batch";
-    add(tx, upload.batch(), upload.run() + "+expired", problem("replaced", message), upload.time());
+  /**
+   * Another tar takes the place of an expired member that needed attention. It may have the same
+   * logs, but nothing is left to compare them with.
+   *
+   * @param outcome that member's. If the new run comes to the same, nothing is hidden. May be null
+   */
+  static void replaced(Transaction tx, RunUpload upload, String outcome) {
+    String label = upload.run() + EXPIRED;
+    if (!REJECTIONS.has(tx, BatchTable.require(tx, upload.batch()).id(), label)) {
+      String message =
+          "another tar has replaced a run that did not pass; unless it gets the same verdicts,"
+              + " delete the batch";
+      put(
+          tx,
+          upload.batch(),
+          new Rejection(
+              label,
+              problem("replaced", message),
+              upload.time(),
+              tx.position(),
+              List.of(),
+              outcome));
+    }
+  }
+
+  /** The member's results have changed. */
+  public static void reviewReplacement(Transaction tx, String name, String run) {
+    BatchRow batch = BatchTable.require(tx, name);
+    if (batch.counts().rejected() > 0
+        && REJECTIONS.get(tx, batch.id(), run + EXPIRED).map(Rejection::outcome).orElse(null)
+            instanceof String outcome
+        && outcome.equals(ResultTable.outcome(tx, name, run))) {
+      remove(tx, name, run + EXPIRED);
+    }
   }
 
   /**
@@ -97,7 +185,7 @@ public final class Rejections {
    */
   static void countedTwice(Transaction tx, RunUpload upload, String other) {
     String message = "the batch has this run as " + other + " too; delete the run " + upload.run();
-    add(tx, upload.batch(), upload.run() + TWICE, problem("twice", message), upload.time());
+    add(tx, upload.batch(), upload.run() + TWICE, problem("twice", message), upload.time(), null);
   }
 
   static void forgetTwin(Transaction tx, BatchRow batch, String run) {
@@ -121,7 +209,18 @@ public final class Rejections {
     }
   }
 
-  static void add(Transaction tx, String batch, String label, JsonNode problem, String time) {
-    put(tx, batch, new Rejection(label, problem, time, tx.position()));
+  /** The origin may be null. */
+  static void add(
+      Transaction tx,
+      String batch,
+      String label,
+      JsonNode problem,
+      String time,
+      UploadOrigin origin) {
+    merge(
+        tx,
+        batch,
+        new Rejection(
+            label, problem, time, tx.position(), Stream.ofNullable(origin).toList(), null));
   }
 }

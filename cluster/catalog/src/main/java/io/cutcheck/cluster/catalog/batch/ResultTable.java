@@ -1,12 +1,15 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.common.Sha256;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Each batch's copy of the checks that it has asked for, with their totals and failures. */
 public final class ResultTable {
@@ -36,6 +39,7 @@ public final class ResultTable {
 
     if (!same && hasAsked(tx, batch, check.id())) {
       ask(tx, batch, check);
+      Rejections.reviewReplacement(tx, batch, check.id().run());
     }
   }
 
@@ -69,6 +73,21 @@ public final class ResultTable {
     return versions(rows, id).stream()
         .flatMap(version -> RESULTS.get(rows, id, version, run).stream())
         .anyMatch(result -> !result.fingerprints().isEmpty() || !result.results().allFinal());
+  }
+
+  /** A hash of all the member's statuses and fingerprints. Null unless they are final. */
+  static String outcome(Rows rows, String batch, String run) {
+    long id = BatchTable.require(rows, batch).id();
+    var results = new TreeMap<String, List<Object>>();
+    for (String version : versions(rows, id)) {
+      if (RESULTS.get(rows, id, version, run).orElse(null) instanceof ResultRow result) {
+        if (!result.results().allFinal()) {
+          return null;
+        }
+        results.put(version, List.of(result.results(), result.fingerprints()));
+      }
+    }
+    return Sha256.of(CatalogCodec.write(results)).hash();
   }
 
   /** Gives one member the results of another. */

@@ -1,10 +1,14 @@
 package io.cutcheck.cluster.catalog.call;
 
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.time.Instant;
 
 /**
@@ -16,19 +20,37 @@ import java.time.Instant;
  * @param actor the name of its token, or empty
  * @param epochSeconds the time of day, for people only
  * @param prefixes those of its token. Null if 3.0 has taken the call
+ * @param undated whether its client has not said when it was sent
+ * @param origin that of the run which it uploads, or null if that is not known
  */
-public record Call(long sentAt, long sentBy, String actor, long epochSeconds, Prefixes prefixes) {
+public record Call(
+    long sentAt,
+    long sentBy,
+    String actor,
+    long epochSeconds,
+    Prefixes prefixes,
+    boolean undated,
+    UploadOrigin origin) {
   public static Call at(long sentAt) {
     return between(sentAt, sentAt);
   }
 
   public static Call between(long sentAt, long sentBy) {
-    return new Call(sentAt, sentBy, "", 0, Prefixes.ANY);
+    return new Call(sentAt, sentBy, "", 0, Prefixes.ANY, false, null);
+  }
+
+  /** One whose positions are those of its arrival. It may have been held back for any time. */
+  public Call asUndated() {
+    return new Call(sentAt, sentBy, actor, epochSeconds, prefixes, true, origin);
+  }
+
+  public Call from(UploadOrigin source) {
+    return new Call(sentAt, sentBy, actor, epochSeconds, prefixes, undated, source);
   }
 
   /** With who made it, and when. */
   public Call by(String name, Prefixes own, Instant time) {
-    return new Call(sentAt, sentBy, name, time.getEpochSecond(), own);
+    return new Call(sentAt, sentBy, name, time.getEpochSecond(), own, undated, origin);
   }
 
   /** Whether it may change the run or batch of that name. */
@@ -55,6 +77,28 @@ public record Call(long sentAt, long sentBy, String actor, long epochSeconds, Pr
       throw late("a later call has set " + what);
     }
     return tx.position();
+  }
+
+  /**
+   * The further rule for a call that gives up data. If the same call has been carried out before,
+   * and undone since, an undated one may be a held-back attempt at that.
+   *
+   * @param thing the key of what it removes
+   * @param changes whether that is there
+   */
+  public void giveUp(Transaction tx, Key thing, boolean changes, String what) {
+    Key deed = Key.EMPTY.with("given-up").with(thing.parts().toArray());
+    if (undated && changes && Absences.at(tx, deed) > 0) {
+      // A keeper of 3.0 could not pass the newer kind on.
+      boolean isKnown = HistoryTable.hasReached(tx, FormatLevel.SECOND);
+      throw new Refusal(
+          isKnown ? Refusal.Kind.UNDATED : Refusal.Kind.LATE,
+          what
+              + " was removed before and is back, so this may be a late copy of that call. If you"
+              + " mean it, repeat it with the header Cutcheck-Sent-At, set to the position that GET"
+              + " /v1/cluster/position answers");
+    }
+    Absences.note(tx, deed);
   }
 
   /** Whether that block may have come after the call was sent. That is reason to refuse it. */

@@ -5,11 +5,16 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.OtherNames;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.NameRule;
+import io.cutcheck.cluster.common.UploadOrigin;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -19,9 +24,19 @@ import java.util.Optional;
  * @param batch or null, and so with the suite
  * @param qualify whether a run becomes {@code RUN@BATCH} if other logs, outside the batch, have its
  *     name
+ * @param origins by the runs' names, as far as they are known. Null if 3.0 asks
  */
-public record UploadTargets(List<String> runs, String batch, String suite, boolean qualify)
+public record UploadTargets(
+    List<String> runs,
+    String batch,
+    String suite,
+    boolean qualify,
+    Map<String, UploadOrigin> origins)
     implements Query<UploadTargets.Targets> {
+  public UploadTargets {
+    origins = origins == null ? Map.of() : origins;
+  }
+
   /** The places are in the order of the runs. */
   public record Targets(CheckTarget.Target suite, List<Place> places) {}
 
@@ -31,40 +46,79 @@ public record UploadTargets(List<String> runs, String batch, String suite, boole
    * @param run the one that has the name, or null
    * @param otherwise the free name that is to be used unless the upload is that run's very tar; or
    *     null
+   * @param byTar the places of further tars that are stored already, by their hashes
    */
-  public record Place(String name, RunRow run, String otherwise) {
+  public record Place(String name, RunRow run, String otherwise, Map<String, Place> byTar) {
+    public Place {
+      byTar = byTar == null ? Map.of() : byTar;
+    }
+
+    static Place of(Rows rows, String name) {
+      return new Place(name, RunTable.RUNS.get(rows, name).orElse(null), null, null);
+    }
+
+    public boolean dependsOnTar() {
+      return otherwise != null || !byTar.isEmpty();
+    }
+
     public Place forTar(String hash) {
-      return otherwise == null || run.facts().tar().hash().equals(hash)
-          ? this
-          : new Place(otherwise, null, null);
+      return byTar.getOrDefault(
+          hash,
+          otherwise == null || run.facts().tar().hash().equals(hash)
+              ? this
+              : new Place(otherwise, null, null, null));
     }
   }
 
   @Override
   public Targets read(Rows rows) {
-    Optional<Long> id =
-        qualify && batch != null
-            ? BatchTable.BATCHES.get(rows, batch).map(BatchRow::id)
-            : Optional.empty();
+    Optional<BatchRow> row =
+        qualify && batch != null ? BatchTable.BATCHES.get(rows, batch) : Optional.empty();
     return new Targets(
         new CheckTarget(null, batch, suite).read(rows),
-        runs.stream().map(run -> place(rows, id, run)).toList());
+        runs.stream().map(run -> place(rows, row, run)).toList());
   }
 
-  private Place place(Rows rows, Optional<Long> batchId, String name) {
-    RunRow run = RunTable.RUNS.get(rows, name).orElse(null);
-    if (!qualify || batch == null) {
-      return new Place(name, run, null);
+  /** A run that the batch has keeps the name that it has there. */
+  private Place place(Rows rows, Optional<BatchRow> row, String name) {
+    Place asked = Place.of(rows, name);
+    if (!qualify
+        || batch == null
+        || asked.run != null
+            && asked.run.batches().contains(batch)
+            && !KeptRuns.KEPT.has(rows, batch, name)) {
+      return asked;
     }
-    String qualified = NameRule.qualified(name, batch);
-    RunRow twin = RunTable.RUNS.get(rows, qualified).orElse(null);
-    boolean isMember =
-        run != null && run.batches().contains(batch) && !KeptRuns.KEPT.has(rows, batch, name);
-    if (twin != null
-        || !isMember
-            && batchId.filter(id -> MemberTable.MEMBERS.has(rows, id, qualified)).isPresent()) {
-      return new Place(qualified, twin, null);
+    if (row.flatMap(it -> OtherNames.longer(rows, MemberTable.MEMBERS, it, name).findFirst())
+            .orElse(null)
+        instanceof String qualified) {
+      return Place.of(rows, qualified);
     }
-    return new Place(name, run, run == null || isMember ? null : qualified);
+    var byTar = new HashMap<String, Place>();
+    UploadOrigin origin = origins.get(name);
+    if (row.flatMap(it -> MemberTable.from(rows, it.id(), origin)).orElse(null)
+            instanceof MemberRow twin
+        && !twin.expired()) {
+      if (twin.hasOtherFormThan(origin)) {
+        return Place.of(rows, twin.run());
+      }
+      twin.tars().forEach(tar -> byTar.put(tar, Place.of(rows, twin.run())));
+    }
+    return new Place(
+        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar);
+  }
+
+  /**
+   * Notes the runs that have outlived earlier batches of this name. Null if they have all names.
+   */
+  private String freeName(Rows rows, String name, Map<String, Place> byTar) {
+    for (String qualified : (Iterable<String>) NameRule.allQualified(name, batch)::iterator) {
+      Place place = Place.of(rows, qualified);
+      if (place.run == null) {
+        return qualified;
+      }
+      byTar.putIfAbsent(place.run.facts().tar().hash(), place);
+    }
+    return null;
   }
 }

@@ -34,6 +34,7 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
       boolean changes = row != null && !row.deleting();
       long lastSet = changes ? Math.max(row.setAt(), Absences.at(tx, key)) : 0;
       call.set(tx, lastSet, changes, "the batch " + batch);
+      call.giveUp(tx, key, changes && !row.deleted(), "the batch " + batch);
       Absences.note(tx, key);
     } else {
       call.set(tx, Absences.at(tx, key), row != null, "the batch " + batch);

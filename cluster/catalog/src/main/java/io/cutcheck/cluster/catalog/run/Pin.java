@@ -14,6 +14,9 @@ public record Pin(Call call, String run, boolean pinned) implements Command<Bool
       return false;
     }
     RunTable.put(tx, old, old.withPin(old.pin().set(tx, call, pinned, "the pin of " + run)));
+    if (!pinned) {
+      call.giveUp(tx, RunTable.PINNED.key(run), old.isPinned(), "the pin of " + run);
+    }
     if (old.isPinned() != pinned) {
       AuditTrail.note(tx, call, pinned ? "pin run" : "unpin run", run);
     }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.run;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
@@ -28,7 +29,8 @@ public final class RunExpiry {
       return;
     }
     open.forEach(check -> CheckTable.put(tx, run, check.cancelled(check.cancellation())));
-    run.batches().forEach(batch -> MemberTable.expire(tx, batch, name));
     RunTable.remove(tx, run);
+    run.batches().forEach(batch -> MemberTable.expire(tx, batch, name));
+    ExpiredMembers.add(tx, run);
   }
 }

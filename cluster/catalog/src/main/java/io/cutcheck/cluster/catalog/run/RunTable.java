@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Absences;
@@ -14,6 +15,7 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
+import java.util.List;
 import java.util.Optional;
 
 /** The runs, with their indexes and their uses of files. */
@@ -78,15 +80,20 @@ public final class RunTable {
 
   /** Deletes the run for a client, so that it leaves no trace in its batches. */
   public static void delete(Transaction tx, RunRow run) {
-    for (String batch : run.batches()) {
-      MemberTable.remove(tx, batch, run.name());
-      Rejections.forgetLoss(tx, batch, run.name());
-    }
-    Absences.note(tx, RUNS.key(run.name()));
+    deleteFrom(tx, run.batches(), run.name());
     remove(tx, run);
   }
 
+  static void deleteFrom(Transaction tx, List<String> batches, String run) {
+    for (String batch : batches) {
+      MemberTable.remove(tx, batch, run);
+      Rejections.forgetLoss(tx, batch, run);
+    }
+    Absences.note(tx, RUNS.key(run));
+  }
+
   static void remove(Transaction tx, RunRow run) {
+    ExpiredMembers.forget(tx, run.name());
     CheckTable.removeAll(tx, run);
     Checkpoints.removeAll(tx, run.id());
     PassedRunExpiry.forget(tx, run);

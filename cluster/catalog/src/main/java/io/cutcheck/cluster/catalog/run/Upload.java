@@ -120,6 +120,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
           ask(tx, upload, run, SuiteTable.resolve(tx, version).orElseThrow(), old == null);
         }
       }
+      Rejections.reviewReplacement(tx, upload.batch(), run.name());
     }
   }
 

@@ -1,0 +1,168 @@
+package io.cutcheck.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.testkit.Eventually;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One name may be that of two runs, and one run may have two names. On a real node. */
+class RunIdentityTest {
+  @TempDir private static Path folder;
+  private static TestCluster cluster;
+  private static Team team;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.up(folder.resolve("cluster"), 1);
+    team = new Team("pay", folder, List.of("--server=" + cluster.servers()));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void onlyTheRunThatWasRejectedMendsThat() throws Exception {
+    assertThat(gate("a", run("a/raft/a-1", "!"), run("a/raft/a-2", "!"))).isEqualTo(2);
+    assertThat(gate("a", run("a/raft/a-2", "."))).isEqualTo(2);
+    assertThat(rejected("a")).containsExactly("a-1");
+
+    Path namesake = run("a/paxos/a-1", ".");
+    assertThat(gate("a", namesake)).isEqualTo(2);
+    assertThat(gate("a", namesake)).isEqualTo(2);
+    assertThat(gate("a", namesake, "--runs=3")).isEqualTo(3);
+  }
+
+  @Test
+  void oneShardsRepairLeavesAnothersRejection() throws Exception {
+    gate("b", run("b/raft/b-1", "!"));
+    gate("b", run("b/paxos/b-1", "!"));
+
+    assertThat(gate("b", run("b/paxos/b-1", "."))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aRunCountsOnceInWhicheverFormItComesFirst(int first) throws Exception {
+    String day = "c" + first;
+    Path run = run(day + "/seed-1", ".");
+    var forms =
+        new ArrayList<>(
+            List.of(
+                run,
+                Files.createSymbolicLink(folder.resolve(day + "-latest"), run),
+                Files.write(run.resolveSibling("seed-1.tar"), tar(run)),
+                run(day + "/seed-1.bak", ".")));
+    Collections.rotate(forms, -first);
+
+    for (Path form : forms) {
+      assertThat(gate(day, form, "--runs=2")).as("%s", form).isEqualTo(3);
+    }
+    assertThat(gate(day, run(day + "/seed-2", "."))).as("the same logs of another seed").isZero();
+  }
+
+  @Test
+  void theRunsThatPinsKeepOfEarlierBatchesAreNotInANewOnesWay() throws Exception {
+    gate("main", run("d/main/d-1", "."));
+    for (String bug : List.of("x", "y")) {
+      assertThat(gate("d", run("d/" + bug + "/d-1", bug))).isOne();
+      for (JsonNode run : cluster.api(0).persist("/v1/batches/pay-d").json().path("runs")) {
+        team.command("pin", run.asText());
+      }
+      team.command("delete", "batch", "pay-d");
+    }
+    Path fixed = run("d/fixed/d-1", "z");
+
+    assertThat(gate("d", fixed, "--runs=1")).isZero();
+    assertThat(gate("d", fixed, "--runs=2")).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"runs/%s", "batches/%s", "runs/%s/pin"})
+  void aPlainDeleteThatMayBeAHeldBackAttemptSparesWhatHasComeSince(String route) throws Exception {
+    String name = "held" + route.length();
+    String path = "/v1/" + route.formatted(name);
+    String run = "/v1/runs/" + name;
+    Api api = cluster.api(0);
+    byte[] logs = tar(run(name, "."));
+    Runnable store =
+        () -> {
+          api.persist("PUT", run + "?batch=" + name, logs);
+          api.persist("PUT", run + "/pin", new byte[0]).is(204);
+        };
+    store.run();
+    assertThat(plainDelete(path)).isIn(200, 204);
+    assertThat(plainDelete(path)).as("repeated").isIn(200, 204);
+    store.run();
+
+    assertThat(plainDelete(path)).isEqualTo(428);
+
+    assertThat(api.persist(run).json().path("pinned").asBoolean()).isTrue();
+    assertThat(api.persist("/v1/batches/" + name).json().has("kept")).isFalse();
+    assertThat(api.persist("DELETE", path, new byte[0]).status()).as("dated").isIn(200, 204);
+  }
+
+  private static int plainDelete(String path) {
+    var status = new AtomicInteger();
+    try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      Eventually.holds(
+          "an answer",
+          () -> {
+            status.set(
+                http.send(cluster.api(0).request(path).DELETE().build(), BodyHandlers.discarding())
+                    .statusCode());
+            return status.get() != 503;
+          });
+    }
+    return status.get();
+  }
+
+  private static int gate(String day, Object... words) throws IOException {
+    return team.submit(
+            day, "", Stream.concat(Stream.of(words), Stream.of("--fail-on-new")).toArray())
+        .exit();
+  }
+
+  private static List<String> rejected(String day) {
+    return cluster
+        .api(0)
+        .persist("/v1/batches/pay-" + day)
+        .json()
+        .path("rejected")
+        .findValuesAsText("run");
+  }
+
+  private static Path run(String path, String letter) throws IOException {
+    Path run = Files.createDirectories(folder.resolve(path));
+    Files.write(
+        run.resolve("a.jsonl"),
+        Files.readAllBytes(team.runs(letter).getFirst().resolve("a.jsonl")));
+    return run;
+  }
+
+  private static byte[] tar(Path run) throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(run), tar);
+    return tar.toByteArray();
+  }
+}
