@@ -24,11 +24,22 @@ final class BatchGate {
     this.err = err;
   }
 
-  /** Judges the whole batch. The failures that the tally has stay, unless each is excused. */
-  GateAnswer judge(String suite, Reference reference, boolean strict, ExitTally exit)
+  /**
+   * Judges the whole batch. The failures that the tally has stay, unless each is excused.
+   *
+   * @param size what this command has declared, or null
+   */
+  GateAnswer judge(String suite, Reference reference, Integer size, boolean strict, ExitTally exit)
       throws IOException, InterruptedException {
-    declare(reference);
+    declare(reference, size);
     var answer = new GateAnswer(client.judge(suite, reference));
+    if (size != null
+        && answer.isWhole()
+        && answer.digest().path("runs").asInt() < size
+        && !client.describe().has("declared_runs")) {
+      throw new IOException(
+          "the batch " + client.batch() + " was deleted while it was being gated");
+    }
     exit.excuseFailures(print -> answer.excuse(print).isPresent());
     exit.add(answer.code());
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
@@ -59,15 +70,20 @@ final class BatchGate {
         : "no new failure, but not every run is decided" + (strict ? " without a warning" : "");
   }
 
-  /** A token that may only read is still told what the gate would say. */
-  private void declare(Reference reference) throws IOException, InterruptedException {
-    if (!reference.namesALine()) {
+  /**
+   * A batch that was deleted under the uploads has lost what was declared before them. A token that
+   * may only read is still told what the gate would say.
+   */
+  private void declare(Reference reference, Integer size) throws IOException, InterruptedException {
+    if (!reference.namesALine() && size == null) {
       return;
     }
     JsonNode batch = client.describe();
+    boolean lacksLine = reference.namesALine() && !batch.has("line") && !batch.has("base");
+    Integer lostSize = batch.has("declared_runs") ? null : size;
     try {
-      if (!batch.has("line") && !batch.has("base")) {
-        client.declare(reference, null);
+      if (lacksLine || lostSize != null) {
+        client.declare(reference, lostSize);
       }
     } catch (ClusterException e) {
       if (e.status() != FORBIDDEN) {

@@ -88,7 +88,7 @@ final class DigestCommand extends ClientCommand {
     ExitCode all = ExitCode.OK;
     for (String name : suites) {
       var exit = new ExitTally();
-      out.println(gate.judge(name, options.reference(), strict, exit).markdown());
+      out.println(gate.judge(name, options.reference(), null, strict, exit).markdown());
       all = all.and(exit.code());
     }
     gate.record(all, out);

@@ -34,7 +34,9 @@ final class GateOptions {
   @Option(
       names = "--since",
       paramLabel = "BATCH",
-      description = "The one batch whose failures are old, instead of a line's.")
+      description =
+          "The one batch whose failures are old, instead of a line's. CUTCHECK_LINE is then"
+              + " ignored.")
   private String since;
 
   boolean failOnNew() {
@@ -46,10 +48,10 @@ final class GateOptions {
     return line != null || base != null;
   }
 
-  /** An option wins over the variable. */
+  /** An option wins over the variable, so that no pull request becomes a night by default. */
   Reference reference() {
     String variable = System.getenv(LINE_VARIABLE);
-    return namesALine() || variable == null || variable.isEmpty()
+    return namesALine() || since != null || variable == null || variable.isEmpty()
         ? new Reference(line, base, since)
         : new Reference(variable, null, since);
   }

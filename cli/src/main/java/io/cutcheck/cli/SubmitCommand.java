@@ -218,6 +218,7 @@ final class SubmitCommand implements Callable<Integer> {
     }
     listsWholeBatch =
         members.path("expired").asInt() == 0
+            && !members.has("short")
             && items.size() + members.path("kept").size() == members.path("runs").size();
     for (JsonNode upload : members.path("rejected")) {
       String run = upload.path("run").asText();
@@ -323,7 +324,8 @@ final class SubmitCommand implements Callable<Integer> {
     }
     failureLimit.finish(exit, spec.commandLine().getErr());
     if (gateOptions.failOnNew()) {
-      return Optional.of(gate.judge(suite, gateOptions.reference(), output.strict(), exit));
+      return Optional.of(
+          gate.judge(suite, gateOptions.reference(), declaredRuns, output.strict(), exit));
     }
     if (runs.isEmpty() && await) {
       return Optional.of(GateAnswer.ungated(gate.addUnlisted(suite, output.strict(), exit)));

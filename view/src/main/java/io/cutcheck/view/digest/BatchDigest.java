@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -94,6 +95,11 @@ public record BatchDigest(
           Group.naming(groups, most));
     }
 
+    private Row mayYetBeReached() {
+      return new Row(
+          name, query, description, owner, expect, counts, partlyConfirmed, false, peak, groups);
+    }
+
     private Row withIssues(Function<Fingerprint, String> issueOf) {
       List<Group> named = groups.stream().map(group -> group.withIssue(name, issueOf)).toList();
       return new Row(
@@ -179,26 +185,46 @@ public record BatchDigest(
         costs);
   }
 
+  /** Of a batch that is short. A run that it lacks may reach what is expected sometimes. */
+  public BatchDigest cutShort() {
+    return with(notices, queries.stream().map(Row::mayYetBeReached).toList(), some);
+  }
+
+  /**
+   * With the runs that it is short of as a notice of unchecked ones, for whoever goes by the groups
+   * alone, as the gate of 2.1's client does.
+   */
+  public BatchDigest noticingMissingRuns() {
+    if (shortfall == null) {
+      return this;
+    }
+    int missing = Math.max(0, shortfall.expected() - shortfall.runs());
+    var all = new ArrayList<>(notices);
+    all.add(
+        new Group(
+            "unchecked",
+            "missing from the batch",
+            missing,
+            List.of(),
+            0,
+            List.of(),
+            List.of(),
+            null));
+    return with(all, queries, some);
+  }
+
   /** With at most so many runs in each list of names. */
   public BatchDigest naming(int most) {
-    return new BatchDigest(
-        batch,
-        suite,
-        runs,
-        running,
-        failed,
-        doubtful,
-        passed,
-        ungrouped,
-        since,
-        shortfall,
-        gate,
-        tags,
-        issues,
+    return with(
         Group.naming(notices, most),
         queries.stream().map(row -> row.naming(most)).toList(),
-        some.stream().limit(most).toList(),
-        costs);
+        some.stream().limit(most).toList());
+  }
+
+  private BatchDigest with(List<Group> ofRuns, List<Row> rows, List<String> first) {
+    return new BatchDigest(
+        batch, suite, runs, running, failed, doubtful, passed, ungrouped, since, shortfall, gate,
+        tags, issues, ofRuns, rows, first, costs);
   }
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */

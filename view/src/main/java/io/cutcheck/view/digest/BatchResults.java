@@ -31,7 +31,9 @@ public record BatchResults(
         passed,
         digest.shortfall(),
         digest.gate(),
-        queries);
+        digest.shortfall() == null
+            ? queries
+            : queries.stream().map(QueryResult::mayYetBeReached).toList());
   }
 
   /**
@@ -42,7 +44,11 @@ public record BatchResults(
    * @param peak null unless it was measured in some run
    */
   public record QueryResult(
-      String name, int failed, int decided, Integer reached, boolean unreached, PeakSpread peak) {}
+      String name, int failed, int decided, Integer reached, boolean unreached, PeakSpread peak) {
+    private QueryResult mayYetBeReached() {
+      return new QueryResult(name, failed, decided, reached, false, peak);
+    }
+  }
 
   /** With at most so many runs for each peak. */
   public BatchResults naming(int most) {

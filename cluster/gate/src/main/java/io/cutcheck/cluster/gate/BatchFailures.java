@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,31 +36,49 @@ record BatchFailures(
     return asked.containsKey(question) && asked.get(question).wording().equals(wording);
   }
 
-  /** The record of some of the failures. */
+  /** Of some fingerprints of one question together. */
+  Rate rate(List<Fingerprint> prints) {
+    int failed = runs.runsOf(prints).cardinality();
+    return new Rate(failed, Math.max(failed, asked.get(prints.getFirst().question()).decided()));
+  }
+
+  /** Its record, as if a gate had failed on all its failures. */
+  Night reportedWhole(Function<Fingerprint, String> issueOf) {
+    return night(issueOf, _ -> true, _ -> false);
+  }
+
   Night night(
-      List<Fingerprint> prints,
       Function<Fingerprint, String> issueOf,
-      Predicate<Fingerprint> isNews) {
+      Predicate<Fingerprint> isNews,
+      Predicate<Fingerprint> isWithheld) {
     var issueRuns = new TreeMap<String, Integer>();
-    prints.stream()
+    runs.fingerprints().stream()
         .collect(Collectors.groupingBy(issueOf))
         .forEach((issue, its) -> issueRuns.put(issue, runs.runsOf(its).cardinality()));
-    List<Night.Reported> failures =
-        prints.stream()
-            .map(
-                print ->
-                    new Night.Reported(
-                        print.question(),
-                        asked.get(print.question()).wording(),
-                        print.key(),
-                        print.id(),
-                        issueOf.apply(print),
-                        runs.count(print),
-                        isNews.test(print),
-                        runs.example(print),
-                        runs.exampleVersion(print)))
-            .toList();
+    var reported = new ArrayList<Night.Reported>();
+    var withheld = new ArrayList<Night.Reported>();
+    for (Fingerprint print : runs.fingerprints()) {
+      (isWithheld.test(print) ? withheld : reported)
+          .add(
+              new Night.Reported(
+                  print.question(),
+                  asked.get(print.question()).wording(),
+                  print.key(),
+                  print.id(),
+                  issueOf.apply(print),
+                  runs.count(print),
+                  isNews.test(print),
+                  runs.example(print),
+                  runs.exampleVersion(print)));
+    }
     return new Night(
-        batchId, runs.batch(), size, whole, List.copyOf(asked.values()), failures, issueRuns);
+        batchId,
+        runs.batch(),
+        size,
+        whole,
+        List.copyOf(asked.values()),
+        reported,
+        withheld,
+        issueRuns);
   }
 }

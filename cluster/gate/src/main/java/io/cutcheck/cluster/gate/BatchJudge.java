@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 
 /** Holds one count of a batch against the records, as one gate does or as all of its gates do. */
 final class BatchJudge {
-  private static final int MOST_ISSUES = 100;
 
   /** A reader's gate that fails for other issues must not hide the one that failed a build. */
   private static final Comparator<Answer> GRAVITY =
@@ -109,29 +108,35 @@ final class BatchJudge {
     if (ownLine == null && !Objects.equals(gate.line(), baseline.nightsOf())) {
       baseline = new Baseline(null, gate.line(), null);
     }
-    List<Night> nights =
+    ReadRecords.Records line =
         ownLine != null || baseline.nightsOf() == null
-            ? records.nights()
-            : catalog
-                .readRecent(new ReadRecords(suite, baseline.nightsOf(), counted.row().id()))
-                .nights();
-    return judge(baseline, Optional.ofNullable(gate.since()), nights, others);
+            ? records
+            : catalog.readRecent(new ReadRecords(suite, baseline.nightsOf(), counted.row().id()));
+    return judge(baseline, Optional.ofNullable(gate.since()), line, others);
   }
 
   private DigestService.Judged judge(
-      Baseline baseline, Optional<Night> since, List<Night> nights, List<NightComparison> others) {
+      Baseline baseline,
+      Optional<Night> since,
+      ReadRecords.Records line,
+      List<NightComparison> others) {
+    List<Night> nights = line.nights();
     Optional<Shortfall> shortfall =
-        BatchSize.shortfall(counted.row(), counted.failures().size(), nights.reversed().stream());
+        BatchSize.shortfall(
+            counted.row(),
+            counted.failures().size(),
+            Stream.concat(Stream.ofNullable(line.resent()), nights.reversed().stream()));
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
-    Gate gate = Gate.of(tonight, nights, since, known);
+    Gate gate = Gate.of(tonight, baseline.nightsOf(), nights, since, known);
+    BatchDigest counts = shortfall.isEmpty() ? counted.digest() : counted.digest().cutShort();
     List<NightComparison> answers =
         Stream.concat(Stream.of(gate.answer()), others.stream()).toList();
     List<Issue> issues = issuesOf(answers);
     var judgement =
         new Judgement(
-            BatchState.of(counted.digest(), shortfall.isPresent(), gate.hasUnexcused()),
+            BatchState.of(counts, shortfall.isPresent(), gate.hasUnexcused()),
             baseline.line(),
             baseline.base(),
             used.kind(),
@@ -139,20 +144,14 @@ final class BatchJudge {
             counted.doubted(),
             shortfall.isEmpty() && !counted.mayLackRuns());
     BatchDigest digest =
-        counted
-            .digest()
-            .judged(
-                judgement,
-                shortfall.orElse(null),
-                since
-                    .or(() -> nights.reversed().stream().findFirst())
-                    .map(Night::batch)
-                    .orElse(null),
-                issues.stream()
-                    .filter(issue -> issue.isRecent() || !"gone".equals(issue.state()))
-                    .limit(MOST_ISSUES)
-                    .toList(),
-                gate.answer()::shownIssueOf);
+        counts.judged(
+            judgement,
+            shortfall.orElse(null),
+            since.or(() -> nights.reversed().stream().findFirst()).map(Night::batch).orElse(null),
+            issues.stream()
+                .filter(issue -> issue.isRecent() || !"gone".equals(issue.state()))
+                .toList(),
+            gate.answer()::shownIssueOf);
     return new DigestService.Judged(counted, used, known, gate, answers, digest);
   }
 

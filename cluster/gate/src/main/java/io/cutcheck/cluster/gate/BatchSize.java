@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.digest.Shortfall;
+import java.util.IntSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -35,9 +36,15 @@ final class BatchSize {
           ? Optional.of(new Shortfall(runs, declared, true, false, false))
           : Optional.empty();
     }
-    int largest =
-        latestFirst.filter(Night::whole).limit(RECENT_NIGHTS).mapToInt(Night::runs).max().orElse(0);
-    return 10L * runs < 9L * largest
+    IntSummaryStatistics sizes =
+        latestFirst
+            .filter(Night::whole)
+            .limit(RECENT_NIGHTS)
+            .mapToInt(Night::runs)
+            .summaryStatistics();
+    int largest = Math.max(0, sizes.getMax());
+    boolean isShort = sizes.getMin() == largest ? runs < largest : 10L * runs < 9L * largest;
+    return isShort
         ? Optional.of(new Shortfall(runs, largest, false, false, false))
         : Optional.empty();
   }

@@ -90,8 +90,13 @@ public record BatchSummary(
     if (rest.inDoubt()) {
       unchecked.add(BatchTally.DOUBTED);
     }
-    // A rejected run is undecided: it may have reached what is expected sometimes.
-    int allRuns = checked.size() + unchecked.size() + rest.rejections().size() - rest.kept().size();
+    // A rejected or missing run is undecided: it may have reached what is expected sometimes.
+    int allRuns =
+        checked.size()
+            + unchecked.size()
+            + rest.rejections().size()
+            - rest.kept().size()
+            + (shortfall == null ? 0 : 1);
     var queries = new ArrayList<QuerySummary>();
     for (Question question : suite.questions()) {
       queries.add(summarize(question, queries.size(), checked, rest.kept(), allRuns, limit));

@@ -18,7 +18,6 @@ import io.cutcheck.view.digest.BatchResults;
 import io.cutcheck.view.issues.Issue;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The one place where a batch is judged. Its digest, its counts and the gate's report are views of
@@ -168,7 +167,9 @@ public final class DigestService {
     Night all = null;
     for (BatchHead.Version version : other.versionsOf(tonights.suite())) {
       Counted counted = count(other.row(), version, 0);
-      Night one = Gate.of(counted.failures(), List.of(), Optional.empty(), judge.known()).night();
+      var sorter = new IssueSorter(judge.known());
+      sorter.sort(counted.failures().runs());
+      Night one = counted.failures().reportedWhole(sorter::issueOf);
       all = all == null ? one : all.plus(one);
     }
     if (all == null) {

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.view.issues.Fingerprint;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,29 +13,48 @@ import java.util.Optional;
  */
 record Gate(BatchFailures tonight, NightComparison answer, NightComparison byLine) {
   /**
+   * @param line the batch's line or base, or null
    * @param nights those of the batch's line or base that precede it, the oldest first
    */
   static Gate of(
-      BatchFailures tonight, List<Night> nights, Optional<Night> since, KnownIssues known) {
-    NightComparison byLine = NightComparison.of(tonight, nights, known);
+      BatchFailures tonight,
+      String line,
+      List<Night> nights,
+      Optional<Night> since,
+      KnownIssues known) {
+    var mutes = new LineMutes(tonight, known, line, nights);
+    var byLine = new NightComparison(tonight, nights, tonight::asks, known, mutes);
     return new Gate(
         tonight,
-        since.map(other -> NightComparison.of(tonight, List.of(other), known)).orElse(byLine),
+        since
+            .map(
+                other ->
+                    new NightComparison(
+                        tonight, List.of(vouchedFor(other)), tonight::asks, known, mutes))
+            .orElse(byLine),
         byLine);
+  }
+
+  /** Whoever names a batch accepts all its failures, whichever version has remembered that gate. */
+  private static Night vouchedFor(Night it) {
+    return new Night(
+        it.batchId(),
+        it.batch(),
+        it.runs(),
+        it.whole(),
+        it.questions(),
+        it.failures(),
+        List.of(),
+        it.issueRuns());
   }
 
   boolean hasUnexcused() {
     return answer.prints().stream().anyMatch(answer::isAlarming);
   }
 
-  /**
-   * What a line records. It lacks what only {@code --since} has excused: nobody was told of that.
-   */
+  /** What a line records. It withholds the news that the gate has not failed on. */
   Night night() {
-    List<Fingerprint> reported =
-        answer.prints().stream()
-            .filter(print -> answer.isAlarming(print) || !byLine.isAlarming(print))
-            .toList();
-    return tonight.night(reported, answer::issueOf, byLine::isNews);
+    return tonight.night(
+        answer::issueOf, byLine::isNews, it -> byLine.isNews(it) && !answer.isAlarming(it));
   }
 }

@@ -9,11 +9,9 @@ import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.NightComparison.Marks;
 import io.cutcheck.view.digest.NightVersions;
-import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +40,7 @@ final class IssueLister {
    *
    * @param all null if no batch was asked the suite
    * @param batches each version of each, the oldest first
-   * @param begun by their ids
+   * @param rows those of the batches, by their ids
    * @param ungrouped how many failures have no fingerprint yet
    */
   record Listing(
@@ -50,7 +48,7 @@ final class IssueLister {
       NightComparison all,
       List<Issue> issues,
       List<BatchFailures> batches,
-      Map<Long, Instant> begun,
+      Map<Long, BatchRow> rows,
       int ungrouped) {}
 
   private final Catalog catalog;
@@ -97,16 +95,20 @@ final class IssueLister {
       joined.add(head.shortfall() == null ? failed.joined : failed.joined.cutShort());
     }
     List<Night> earlier = replay(joined.subList(0, joined.size() - 1), known);
-    var all = new NightComparison(joined.getLast(), earlier, (_, _) -> true, known);
+    var all =
+        new NightComparison(
+            joined.getLast(),
+            earlier,
+            (_, _) -> true,
+            known,
+            new LineMutes(joined.getLast(), known, null, List.of()));
     return new Listing(
         known,
         all,
         QuestionOwners.ofLatest(suite, heads, suites, all)
             .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all),
         versions,
-        heads.stream()
-            .map(BatchHead::row)
-            .collect(Collectors.toMap(BatchRow::id, row -> Instant.parse(row.created()))),
+        heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
         joined.stream().mapToInt(batch -> batch.runs().unread()).sum());
   }
 
@@ -114,12 +116,9 @@ final class IssueLister {
   private static List<Night> replay(List<BatchFailures> batches, KnownIssues known) {
     var sorter = new IssueSorter(known);
     var nights = new ArrayList<Night>();
-    var counts = new ArrayList<NightCounts>();
     for (BatchFailures batch : batches) {
-      Set<Fingerprint> novel =
-          sorter.sort(batch.runs(), prints -> new IssueNights(prints, counts).hasEnded()).novel();
-      nights.add(batch.night(batch.runs().fingerprints(), sorter::issueOf, novel::contains));
-      counts.add(new NightCounts(nights.getLast(), (_, _) -> true));
+      sorter.sort(batch.runs());
+      nights.add(batch.reportedWhole(sorter::issueOf));
     }
     return nights;
   }

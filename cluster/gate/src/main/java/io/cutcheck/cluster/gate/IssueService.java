@@ -14,12 +14,12 @@ import io.cutcheck.cluster.gate.IssueLister.Listing;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.TreeSet;
 
 /**
  * Lists, mutes and merges a suite's issues. A suite goes by its bare name, and a note may be null.
@@ -91,22 +91,16 @@ public final class IssueService {
       throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite, Prefixes.ANY);
     String shown = listing.known().shownAs(find(listing, id));
-    IssueRow.Mute mute = measure(listing, shown, note, call.actor());
+    var mute =
+        new IssueRow.Mute(
+            note,
+            new MuteSurvey(catalog, suite, listing, shown).now(),
+            null,
+            call.actor().isEmpty() ? null : call.actor());
     if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
       throw missing(listing, "batch with the issue " + shown + " any more");
     }
     catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), mute));
-  }
-
-  /** What an earlier mute has, and no batch has any more, stays. */
-  private static IssueRow.Mute measure(Listing listing, String shown, String note, String actor) {
-    var failures = new LinkedHashMap<List<String>, IssueRow.MutedFailure>();
-    Stream.concat(
-            listing.known().mute(shown).stream().flatMap(old -> old.failures().stream()),
-            MuteRates.measure(prints(listing, shown), listing.batches()).stream())
-        .forEach(it -> failures.put(List.of(it.question(), it.wording(), it.key()), it));
-    return new IssueRow.Mute(
-        note, List.copyOf(failures.values()), null, actor.isEmpty() ? null : actor);
   }
 
   public void unmute(Call call, String suite, String id) throws Unavailable, InterruptedException {
@@ -127,8 +121,11 @@ public final class IssueService {
     String whole = listing.known().shownAs(find(listing, into));
     Map<String, List<String>> both = parts(listing, listing.known().shownAs(part));
     both.putAll(parts(listing, whole));
-    if (!catalog.execute(
-        new MergeIssue(call, suite, part, both, new IssueRow.Merge(whole, note)))) {
+    var prints =
+        new TreeSet<String>(listing.known().fingerprints(Set.copyOf(List.of(part, whole))));
+    both.values().forEach(prints::addAll);
+    var merge = new IssueRow.Merge(whole, note, List.copyOf(prints));
+    if (!catalog.execute(new MergeIssue(call, suite, part, both, merge))) {
       throw new GateProblem(409, "an issue can't be merged into itself, or into a part of itself");
     }
   }
@@ -152,10 +149,7 @@ public final class IssueService {
         IssueRow.Mute old = listing.known().mute(id).orElse(null);
         if (old != null && old.unratedSince() != null) {
           var failures =
-              MuteRates.reconstruct(
-                  prints(listing, id),
-                  listing.batches(),
-                  batch -> listing.begun().get(batch.batchId()).isBefore(old.unratedSince()));
+              new MuteSurvey(catalog, suite.getKey(), listing, id).asOf(old.unratedSince());
           catalog.execute(
               new MuteIssue(
                   call,

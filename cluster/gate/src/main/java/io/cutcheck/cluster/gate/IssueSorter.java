@@ -5,7 +5,6 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,21 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Sorts one suite's failures into issues, night by night, as Sentry does errors. Those that no
- * earlier night has are put in groups of {@linkplain CommonCause one cause}, and each group is new,
- * unless it is a rare variant of an earlier issue. A question's first failure is never a variant.
- * That a stored issue has a fingerprint gives it that issue's id, and does not make it old.
+ * earlier night has are put in groups of {@linkplain CommonCause one cause}, and each group is a
+ * new issue, unless it is a rare variant of an earlier one. A question's first failure is never a
+ * variant. This only groups failures for people: {@link GateRule} decides which are excused.
  */
 final class IssueSorter {
   /** In a large night a variant is also rare if it is under this share of its issue's runs. */
   private static final double RARE_SHARE = 0.01;
 
-  /** Of the failures that no earlier night has, the new ones and the rare variants. */
-  record Sorted(Set<Fingerprint> novel, Set<Fingerprint> variants) {}
+  /** A variant's issue fails at least so many times as many runs of the same batch. */
+  private static final int LEAST_RATIO = 10;
 
   private final KnownIssues known;
   private final Map<Fingerprint, String> issueIds = new HashMap<>();
@@ -59,27 +57,15 @@ final class IssueSorter {
     failedBefore.add(print.question());
   }
 
-  /**
-   * Takes in the next night.
-   *
-   * @param hasEnded whether the earlier nights show that an issue's fingerprints have been fixed.
-   *     Unless the night has them again, what resembles them is not put down to them
-   */
-  Sorted sort(NightFailures night, Predicate<List<Fingerprint>> hasEnded) {
-    var sorted = new Sorted(new HashSet<>(), new HashSet<>());
+  /** Takes in the next night, and returns its rare variants. */
+  Set<Fingerprint> sort(NightFailures night) {
+    var variants = new HashSet<Fingerprint>();
     var found = new LinkedHashMap<Fingerprint, String>();
     var causes = new CommonCause(night);
     List<Fingerprint> unseen =
         night.fingerprints().stream().filter(print -> !issueIds.containsKey(print)).toList();
-    Set<String> questions = questionsOf(unseen);
     List<List<Fingerprint>> older =
-        members.values().stream()
-            .filter(
-                issue ->
-                    !night.runsOf(issue).isEmpty()
-                        || !Collections.disjoint(questions, questionsOf(issue))
-                            && !hasEnded.test(issue))
-            .toList();
+        members.values().stream().filter(issue -> !night.runsOf(issue).isEmpty()).toList();
     for (List<Fingerprint> group : causes.group(unseen)) {
       Optional<String> host = hostOf(group, older, causes);
       Optional<String> founder =
@@ -88,14 +74,12 @@ final class IssueSorter {
         String issue = known.issueOf(print).or(() -> host).or(() -> founder).orElseThrow();
         found.put(print, issue);
         if (host.isPresent() && members.containsKey(issue)) {
-          sorted.variants.add(print);
-        } else if (!isMergedWithAnOldOne(issue, print.question())) {
-          sorted.novel.add(print);
+          variants.add(print);
         }
       }
     }
     found.forEach(this::add);
-    return sorted;
+    return variants;
   }
 
   /** The earlier issue of which the group is a rare variant. */
@@ -107,17 +91,10 @@ final class IssueSorter {
         .explaining(group, older)
         .or(() -> withMostQuestionsOf(group, older))
         .filter(_ -> failedBefore.containsAll(questionsOf(group)))
+        .filter(host -> night.runsOf(host).cardinality() >= LEAST_RATIO * failed)
         .filter(
             host -> night.isRare(failed) || failed < RARE_SHARE * night.runsOf(host).cardinality())
         .map(host -> issueIds.get(host.getFirst()));
-  }
-
-  /** A person's word that it is the same bug counts, but only among failures of one question. */
-  private boolean isMergedWithAnOldOne(String issue, String question) {
-    return members.entrySet().stream()
-        .filter(other -> !other.getKey().equals(issue))
-        .filter(other -> known.shownAs(other.getKey()).equals(known.shownAs(issue)))
-        .anyMatch(other -> questionsOf(other.getValue()).contains(question));
   }
 
   /** The latest issue that has failed over half of the group's questions. */

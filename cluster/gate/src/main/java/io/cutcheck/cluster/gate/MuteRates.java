@@ -1,122 +1,148 @@
 package io.cutcheck.cluster.gate;
 
-import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.cluster.gate.NightlyRates.Rate;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The rate at which a failure is muted, and when a batch goes beyond it. */
 final class MuteRates {
-  private static final int POOLED_BATCHES = 7;
+  private static final int POOLED_NIGHTS = 7;
 
   /** Laxer than a surge's, since a mute may rest on one small batch, and nothing else bounds it. */
   private static final double CHANCE = 0.01;
 
-  private static final Rate NONE = new Rate(0, 0, false);
+  /** A fingerprint, of one wording of its question. */
+  private record Way(String question, String wording, String key) {
+    static Way of(MutedFailure it) {
+      return new Way(it.question(), it.wording(), it.key());
+    }
 
-  /** One failure in one batch. */
-  private record Sample(BatchFailures batch, Rate rate) {}
+    static Way of(Night.Reported it) {
+      return new Way(it.question(), it.wording(), it.key());
+    }
+
+    MutedFailure at(Rate rate, String line) {
+      return new MutedFailure(question, wording, key, rate.failed(), rate.runs(), line);
+    }
+  }
+
+  /** What one night has of an issue. */
+  private record Sample(Map<List<String>, Integer> decided, Map<Way, Integer> failed) {
+    static Sample of(Night night, Set<Way> ways) {
+      var sample = new Sample(new HashMap<>(), new HashMap<>());
+      for (Night.Asked it : night.questions()) {
+        sample.decided.put(List.of(it.question(), it.wording()), it.decided());
+      }
+      night
+          .seen()
+          .filter(it -> ways.contains(Way.of(it)))
+          .forEach(it -> sample.failed.merge(Way.of(it), it.runs(), Math::max));
+      return sample;
+    }
+
+    Rate rate(Way way) {
+      int count = failed.getOrDefault(way, 0);
+      return new Rate(
+          count, Math.max(count, decided.getOrDefault(List.of(way.question, way.wording), 0)));
+    }
+  }
 
   private MuteRates() {}
 
-  /** Empty unless the mute has this failure, of a question that is worded so. */
-  static Optional<Rate> of(IssueRow.Mute mute, Fingerprint print, String wording) {
-    return mute.failures().stream()
-        .filter(it -> print.equals(new Fingerprint(it.question(), it.key())))
-        .filter(it -> it.wording().equals(wording))
-        .findFirst()
-        .map(it -> new Rate(it.failed(), it.runs(), false));
+  static Rate rateOf(MutedFailure failure) {
+    return new Rate(failure.failed(), failure.runs());
   }
 
   static boolean isBeyond(Rate rate, Rate muted) {
-    return !rate.isRare() && rate.exceeds(muted, CHANCE);
+    return rate.exceeds(muted, rate.isRare() ? FailureSeries.CHANCE_OF_SURGE : CHANCE);
   }
 
-  /** What a person who mutes these now has seen. The oldest batch comes first. */
-  static List<IssueRow.MutedFailure> measure(
-      List<Fingerprint> prints, List<BatchFailures> batches) {
-    return inEachWording(
-        prints,
-        batches,
-        samples ->
-            recent(samples.stream().map(Sample::rate).dropWhile(it -> it.failed() == 0).toList()));
+  /** The failures of an issue that these nights have, each once, and as yet without a rate. */
+  static List<MutedFailure> unrated(Predicate<Fingerprint> isOfIssue, List<Night> nights) {
+    return nights.stream()
+        .flatMap(Night::seen)
+        .map(Way::of)
+        .distinct()
+        .filter(way -> isOfIssue.test(new Fingerprint(way.question, way.key)))
+        .map(way -> way.at(Rate.NONE, null))
+        .toList();
   }
 
   /**
-   * The same for a mute of an older version, which stored no rate, and excused no escalation
-   * whether it came before the mute or after.
+   * The rates of an issue's failures as of the last of these nights that has any of them; none if
+   * no night has. One that had ended by then is left out, and one that they never had gets zero.
+   *
+   * @param nights the oldest first
    */
-  static List<IssueRow.MutedFailure> reconstruct(
-      List<Fingerprint> prints,
-      List<BatchFailures> batches,
-      Predicate<BatchFailures> isBeforeMute) {
-    return inEachWording(
-        prints,
-        batches,
-        samples -> {
-          List<Rate> seen =
-              samples.stream()
-                  .filter(it -> isBeforeMute.test(it.batch))
-                  .map(Sample::rate)
-                  .dropWhile(it -> it.failed() == 0)
-                  .toList();
-          // If those that were seen have expired, the earliest that are left are nearest to them.
-          return untilEscalation(
-              seen.isEmpty() ? samples.stream().map(Sample::rate).toList() : seen);
-        });
-  }
-
-  /** Each fingerprint in each wording in which it gets a rate above zero. */
-  private static List<IssueRow.MutedFailure> inEachWording(
-      List<Fingerprint> prints, List<BatchFailures> batches, Function<List<Sample>, Rate> rateOf) {
-    var muted = new ArrayList<IssueRow.MutedFailure>();
-    for (Fingerprint print : prints) {
-      var byWording = new LinkedHashMap<String, List<Sample>>();
-      for (BatchFailures batch : batches) {
-        if (batch.asked().get(print.question()) instanceof Night.Asked asked) {
-          byWording
-              .computeIfAbsent(asked.wording(), _ -> new ArrayList<>())
-              .add(new Sample(batch, new Rate(batch.runs().count(print), asked.decided(), false)));
-        }
+  static List<MutedFailure> measure(String line, List<MutedFailure> issue, List<Night> nights) {
+    Set<Way> ways =
+        issue.stream().map(Way::of).collect(Collectors.toCollection(LinkedHashSet::new));
+    List<Sample> latestFirst =
+        nights.reversed().stream()
+            .map(night -> Sample.of(night, ways))
+            .dropWhile(it -> it.failed.isEmpty())
+            .toList();
+    var measured = new ArrayList<MutedFailure>();
+    for (Way way : ways) {
+      List<Rate> rates =
+          latestFirst.stream().map(it -> it.rate(way)).filter(it -> it.runs() > 0).toList();
+      List<Rate> sinceFirst =
+          rates.reversed().stream().dropWhile(it -> it.failed() == 0).toList().reversed();
+      Rate rate = pooled(sinceFirst.isEmpty() ? rates : sinceFirst);
+      if (rate.failed() > 0 || sinceFirst.isEmpty() && rate.runs() > 0) {
+        measured.add(way.at(rate, line));
       }
-      byWording.forEach(
-          (wording, samples) -> {
-            Rate rate = rateOf.apply(samples);
-            if (rate.failed() > 0) {
-              muted.add(
-                  new IssueRow.MutedFailure(
-                      print.question(), wording, print.key(), rate.failed(), rate.runs()));
-            }
-          });
     }
-    return muted;
+    return measured;
   }
 
-  /**
-   * Over the last few batches up to the last that has it, or that one if it is beyond the others.
-   */
-  private static Rate recent(List<Rate> rates) {
-    List<Rate> latestFirst =
-        rates.reversed().stream().dropWhile(it -> it.failed() == 0).limit(POOLED_BATCHES).toList();
-    Rate last = latestFirst.isEmpty() ? NONE : latestFirst.getFirst();
-    Rate others = latestFirst.stream().skip(1).reduce(NONE, Rate::plus);
-    return last.exceeds(others, CHANCE) ? last : last.plus(others);
-  }
-
-  private static Rate untilEscalation(List<Rate> rates) {
-    Rate pooled = NONE;
-    for (Rate rate : rates) {
-      if (isBeyond(rate, pooled)) {
+  /** The first few together, up to one that is plainly of another rate. */
+  private static Rate pooled(List<Rate> rates) {
+    Rate pooled = Rate.NONE;
+    for (Rate rate : rates.subList(0, Math.min(POOLED_NIGHTS, rates.size()))) {
+      if (rate.exceeds(pooled, CHANCE) || pooled.exceeds(rate, CHANCE)) {
         break;
       }
       pooled = pooled.plus(rate);
     }
     return pooled;
+  }
+
+  /** Each at the rate that it has among the others, if the order puts that one last. */
+  static List<MutedFailure> adjusted(
+      List<MutedFailure> failures, List<MutedFailure> others, Comparator<Rate> order) {
+    var rates = new HashMap<Way, Rate>();
+    others.forEach(it -> rates.putIfAbsent(Way.of(it), rateOf(it)));
+    return failures.stream()
+        .map(
+            it ->
+                rates.get(Way.of(it)) instanceof Rate other && order.compare(other, rateOf(it)) >= 0
+                    ? Way.of(it).at(other, it.line())
+                    : it)
+        .toList();
+  }
+
+  /** The nights before the first on which one of an issue's failures escalated. */
+  static List<Night> untilEscalation(List<MutedFailure> issue, List<Night> nights) {
+    Set<Way> ways = issue.stream().map(Way::of).collect(Collectors.toSet());
+    var sums = new HashMap<Way, Rate>();
+    for (int at = 0; at < nights.size(); at++) {
+      Sample night = Sample.of(nights.get(at), ways);
+      if (sums.keySet().stream().anyMatch(way -> isBeyond(night.rate(way), sums.get(way)))) {
+        return nights.subList(0, at);
+      }
+      night.failed.keySet().forEach(way -> sums.putIfAbsent(way, Rate.NONE));
+      sums.replaceAll((way, sum) -> sum.plus(night.rate(way)));
+    }
+    return nights;
   }
 }

@@ -2,24 +2,20 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.cluster.gate.NightlyRates.Rate;
+import io.cutcheck.cluster.gate.FailureSeries.News;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/**
- * A batch's failures against earlier nights and mutes. A failure is <i>news</i> if it is new, back
- * or escalating, and <i>alarming</i> if it is news that no mute excuses.
- */
+/** What the {@link GateRule} says of a batch's failures, grouped into issues for people. */
 final class NightComparison {
   private static final int MOST_SYMPTOMS = 24;
   static final Comparator<Issue> MOST_URGENT_FIRST =
@@ -48,11 +44,10 @@ final class NightComparison {
   private final BatchFailures tonight;
   private final KnownIssues known;
   private final IssueSorter sorter;
-  private final IssueSorter.Sorted sorted;
+  private final Set<Fingerprint> variants;
+  private final Set<Fingerprint> unseen;
+  private final GateRule rule;
   private final Map<String, IssueNights> issues = new LinkedHashMap<>();
-  private final Set<Fingerprint> back = new HashSet<>();
-  private final Set<Fingerprint> escalating = new HashSet<>();
-  private final Set<Fingerprint> muted = new HashSet<>();
 
   /**
    * @param earlier the oldest first
@@ -62,53 +57,22 @@ final class NightComparison {
       BatchFailures tonight,
       List<Night> earlier,
       BiPredicate<String, String> counts,
-      KnownIssues known) {
+      KnownIssues known,
+      LineMutes mutes) {
     this.tonight = tonight;
     this.known = known;
     sorter = new IssueSorter(known);
     var nights = new ArrayList<NightCounts>();
     earlier.forEach(night -> nights.add(new NightCounts(night, counts)));
+    Set<String> failing = prints().stream().map(Fingerprint::question).collect(Collectors.toSet());
+    rule =
+        new GateRule(
+            tonight, new LineHistory(nights, failing, known::wasEverMuted), mutes, known.merges());
     nights.forEach(sorter::remember);
-    sorted = sorter.sort(tonight.runs(), prints -> new IssueNights(prints, nights).hasEnded());
-    nights.add(new NightCounts(tonight.night(prints(), sorter::issueOf, _ -> false), counts));
+    unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
+    variants = sorter.sort(tonight.runs());
+    nights.add(new NightCounts(tonight.reportedWhole(sorter::issueOf), counts));
     sorter.shown().forEach((id, prints) -> issues.put(id, new IssueNights(prints, nights)));
-    issues.forEach(this::judge);
-  }
-
-  /** Only the questions that are worded as tonight's count. */
-  static NightComparison of(BatchFailures tonight, List<Night> earlier, KnownIssues known) {
-    return new NightComparison(tonight, earlier, tonight::asks, known);
-  }
-
-  private void judge(String id, IssueNights issue) {
-    back.addAll(issue.back());
-    for (Fingerprint print : issue.tonights()) {
-      List<Rate> rates = issue.rates(print);
-      boolean surges = !sorted.novel().contains(print) && issue.surges(print);
-      String wording = tonight.asked().get(print.question()).wording();
-      Optional<Rate> mute = known.mute(id).flatMap(it -> MuteRates.of(it, print, wording));
-      if (mute.isEmpty() ? surges : outgrowsMute(print, rates, mute.get(), surges)) {
-        escalating.add(print);
-      }
-    }
-  }
-
-  /**
-   * Notes the failure as muted if it is within the mute's rate. Going beyond is news once. An
-   * earlier night's news counts only if it was beyond too, since the mute has silenced any other.
-   */
-  private boolean outgrowsMute(Fingerprint print, List<Rate> rates, Rate mute, boolean surges) {
-    Rate now = rates.getLast();
-    if (!MuteRates.isBeyond(now, mute) && !(surges && now.isOverTwice(mute))) {
-      muted.add(print);
-      return false;
-    }
-    return surges
-        || rates.reversed().stream()
-            .skip(1)
-            .takeWhile(rate -> rate.isOverTwice(mute))
-            .filter(rate -> MuteRates.isBeyond(rate, mute))
-            .noneMatch(rate -> rate.news() && !now.isOverTwice(rate));
   }
 
   /** Tonight's. */
@@ -117,15 +81,15 @@ final class NightComparison {
   }
 
   boolean isNews(Fingerprint print) {
-    return sorted.novel().contains(print) || back.contains(print) || escalating.contains(print);
+    return rule.isNews(print);
   }
 
   boolean isMuted(Fingerprint print) {
-    return muted.contains(print);
+    return rule.isMuted(print);
   }
 
   boolean isAlarming(Fingerprint print) {
-    return isNews(print) && !isMuted(print);
+    return rule.isAlarming(print);
   }
 
   /** The id of its issue before any merge, or null if no night has it. */
@@ -143,14 +107,18 @@ final class NightComparison {
     return sorter.shown();
   }
 
-  /** What it says of tonight's failures. */
+  /** What a mute excuses stays news to the line, but is shown as that only on its first night. */
   Marks marks() {
     return new Marks(
-        sorted.novel(),
-        back,
-        escalating,
-        sorted.variants(),
-        prints().stream().filter(this::isAlarming).collect(Collectors.toSet()));
+        where(it -> unseen.contains(it) || isAlarming(it) && rule.is(News.NEW, it)),
+        where(it -> isAlarming(it) && rule.is(News.BACK, it)),
+        where(it -> isAlarming(it) && rule.is(News.ESCALATING, it)),
+        variants,
+        where(this::isAlarming));
+  }
+
+  private Set<Fingerprint> where(Predicate<Fingerprint> wanted) {
+    return prints().stream().filter(wanted).collect(Collectors.toSet());
   }
 
   List<Issue> issues() {

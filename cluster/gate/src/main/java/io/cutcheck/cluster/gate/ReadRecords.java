@@ -28,9 +28,14 @@ public record ReadRecords(String suite, String line, long batchId)
    * @param exists whether the suite has any version
    * @param nights the oldest first
    * @param gates those that the batch has been through
+   * @param resent the night that it repeats, if an earlier batch of its name recorded that; or null
    */
   public record Records(
-      boolean exists, List<Night> nights, List<IssueRow> issues, List<GateRow> gates) {}
+      boolean exists,
+      List<Night> nights,
+      List<IssueRow> issues,
+      List<GateRow> gates,
+      Night resent) {}
 
   @Override
   public Records read(Rows rows) {
@@ -46,6 +51,7 @@ public record ReadRecords(String suite, String line, long batchId)
         SuiteTable.VERSIONS.hasAny(rows, suite),
         nights.reversed(),
         IssueTable.of(rows, suite),
-        GateTable.of(rows, batchId, suite));
+        GateTable.of(rows, batchId, suite),
+        line == null ? null : NightTable.resent(rows, suite, line, batchId).orElse(null));
   }
 }

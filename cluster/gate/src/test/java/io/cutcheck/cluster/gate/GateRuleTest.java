@@ -86,7 +86,7 @@ class GateRuleTest {
   @Test
   void aBatchIsShortOfWhatItDeclaresOrOfItsLinesNights() throws Exception {
     played.night("mon", 0).gate("mon", MAIN);
-    assertThat(played.add("tue", 18, "nn").gate("tue", MAIN)).isZero();
+    assertThat(played.add("tue", 18, "nn").gate("tue", MAIN)).isEqualTo(3);
     assertThat(played.add("wed", 17, "nn").gate("wed", MAIN)).isEqualTo(3);
     assertThat(played.add("pull", 17, "nn").gate("pull", BASE)).isEqualTo(3);
     assertThat(played.batches.summary("pull", "s", 0).shortfall().expected()).isEqualTo(20);
@@ -224,7 +224,8 @@ class GateRuleTest {
     played.night("mon", 1).night("tue", 16).night("wed", 16).add("pull", 1, "hn");
     muteAsOlderVersion(start.plusSeconds(20L * batchesBeforeTheMute));
     issues.rateOldMutes();
-    assertThat(played.gate("mon", Baseline.NONE)).isZero();
+
+    assertThat(played.gate("mon", Baseline.NONE)).isEqualTo(batchesBeforeTheMute == 0 ? 1 : 0);
     assertThat(played.gate("tue", Baseline.NONE)).isOne();
   }
 

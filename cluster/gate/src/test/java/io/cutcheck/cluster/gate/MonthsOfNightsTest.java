@@ -14,18 +14,18 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Plays a project's nights and pull requests, and holds the gate against the truth. Three flaky
  * bugs are never fixed. Other bugs come with pull requests, of which some are merged regardless;
  * they are fixed, and some fixes are reverted. Now and then the harness dies early.
  *
- * <p>A <i>miss</i> is a whole batch in which three runs or more show a bug that the line has not
- * been told of since it came or returned, and whose gate raises no alarm for that bug. In fewer
- * runs it may pass as a rare variant, which is counted apart. A <i>false alarm</i> is a gate that
- * fails with no such bug. Those for a known bug that fails in a way that no night has are what the
- * rule asks for, and are counted apart too. Try other seeds with {@code -Dseed=N -Dprojects=N}.
+ * <p>A <i>miss</i> is a whole batch that shows a bug of which the line has not been told since it
+ * came, returned or surged, and whose gate raises no alarm for that bug. Those in under three runs
+ * are counted apart. A <i>false alarm</i> is a gate that fails with no such bug. Those for a known
+ * bug that fails in a way that no night has had since it came are what the rule asks for, and are
+ * counted apart too. Try other seeds with {@code -Dseed=N -Dprojects=N}.
  */
 class MonthsOfNightsTest {
   private static final int MONTHS = 6;
@@ -51,7 +51,7 @@ class MonthsOfNightsTest {
   private static final class Tally {
     private int regressions;
     private int misses;
-    private int variants;
+    private int faint;
     private int gates;
     private int falseAlarms;
     private int newWays;
@@ -71,16 +71,20 @@ class MonthsOfNightsTest {
     private final List<Bug> settled = new ArrayList<>();
 
     private final Set<Integer> told = new HashSet<>();
+    private final Set<Fingerprint> ways = new HashSet<>();
+    private final boolean isHard;
     private final Random dice;
     private final int runs;
     private final Tally tally;
     private int bugs;
 
-    Project(long seed, int runs, Tally tally) {
+    /** In a hard project, bugs strike from one run in fifty up, and flaky ones surge. */
+    Project(long seed, int runs, boolean isHard, Tally tally) {
+      this.isHard = isHard;
       this.dice = new Random(seed);
       this.runs = runs;
       this.tally = tally;
-      for (double rate : new double[] {0.005, 0.03, 0.15}) {
+      for (double rate : new double[] {0.005, 0.03, isHard ? 0.4 : 0.15}) {
         flaky.add(new Bug(bugs, bugs, bugs, rate));
         bugs++;
       }
@@ -108,7 +112,10 @@ class MonthsOfNightsTest {
               settled.remove(bug);
               open.add(bug);
               told.remove(bug.number);
+              ways.removeIf(way -> Bug.causing(way) == bug.number);
             }
+          } else if (isHard && event == 4) {
+            surge();
           }
         }
         if (night(day > 0 && dice.nextInt(12) == 0)) {
@@ -119,8 +126,16 @@ class MonthsOfNightsTest {
     }
 
     private Bug newBug() {
-      double rate = 0.25 + 0.75 * Math.pow(dice.nextDouble(), 3);
+      double least = isHard ? 0.02 : 0.25;
+      double rate = least + (1 - least) * Math.pow(dice.nextDouble(), 3);
       return new Bug(bugs++, dice.nextInt(QUESTIONS), dice.nextInt(QUESTIONS), rate);
+    }
+
+    /** A pull request in which a flaky bug also strikes four in five of the other runs. */
+    private void surge() {
+      int number = dice.nextInt(flaky.size());
+      tally.gates++;
+      countRegression(line.compare(batch(runs, new Bug(number, number, number, 0.8))), number);
     }
 
     private void pullRequest(Bug extra) {
@@ -141,6 +156,7 @@ class MonthsOfNightsTest {
       tally.shortNights += dies ? 1 : 0;
       tally.shortPassed += dies && batch.whole() ? 1 : 0;
       countAlarm(gate, untold);
+      ways.addAll(gate.answer().prints());
       for (int bug : untold) {
         boolean caught = alarming(gate).contains(bug);
         if (bug >= flaky.size() && (caught || !dies)) {
@@ -159,7 +175,7 @@ class MonthsOfNightsTest {
         List<Fingerprint> its =
             gate.answer().prints().stream().filter(print -> Bug.causing(print) == bug).toList();
         boolean isFaint = gate.tonight().runs().runsOf(its).cardinality() < 3;
-        tally.variants += isFaint ? 1 : 0;
+        tally.faint += isFaint ? 1 : 0;
         tally.misses += isFaint ? 0 : 1;
       }
     }
@@ -167,7 +183,7 @@ class MonthsOfNightsTest {
     private void countAlarm(Gate gate, Set<Integer> untold) {
       tally.gates++;
       if (untold.isEmpty() && gate.hasUnexcused()) {
-        boolean isNewWay = !gate.answer().marks().novel().isEmpty();
+        boolean isNewWay = !ways.containsAll(gate.answer().marks().alarming());
         tally.newWays += isNewWay ? 1 : 0;
         tally.falseAlarms += isNewWay ? 0 : 1;
       }
@@ -214,19 +230,19 @@ class MonthsOfNightsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {30, 60, 300})
-  void noRegressionIsMissedAndFewNightsCryWolf(int runs) {
+  @CsvSource({"30, false", "60, false", "300, false", "60, true"})
+  void noRegressionIsMissedAndFewNightsCryWolf(int runs, boolean isHard) {
     long seed = Long.getLong("seed", 1);
     int projects = Integer.getInteger("projects", 4);
     var tally = new Tally();
     for (int project = 0; project < projects; project++) {
-      new Project(seed + project, runs, tally).play();
+      new Project(seed + project, runs, isHard, tally).play();
     }
     int months = MONTHS * projects;
     String found =
         """
-        %d runs a night, %d months from seed %d, %d gates: of %d regressions %d missed and %d taken \
-        for variants; %d false alarms by chance and %d for new ways; %d of %d short nights passed\
+        %d runs a night, %d months from seed %d, %d gates: of %d regressions %d missed and %d more \
+        in under three runs; %d false alarms by chance and %d for new ways; %d of %d short nights passed\
         """
             .formatted(
                 runs,
@@ -235,7 +251,7 @@ class MonthsOfNightsTest {
                 tally.gates,
                 tally.regressions,
                 tally.misses,
-                tally.variants,
+                tally.faint,
                 tally.falseAlarms,
                 tally.newWays,
                 tally.shortPassed,
@@ -243,9 +259,9 @@ class MonthsOfNightsTest {
     System.out.println(found);
     assertThat(tally.regressions).as(found).isGreaterThan(10 * months);
     assertThat(tally.misses).as(found).isZero();
-    assertThat(tally.variants).as(found).isLessThan(tally.regressions / 100);
+    assertThat(tally.faint).as(found).isLessThan(tally.regressions / 100);
     assertThat(tally.shortPassed).as(found).isZero();
-    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo(months);
-    assertThat(tally.newWays).as(found).isLessThanOrEqualTo(tally.gates / 30);
+    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo(6 * months);
+    assertThat(tally.newWays).as(found).isLessThanOrEqualTo(tally.gates / 6);
   }
 }

@@ -106,15 +106,15 @@ class NightComparisonTest {
   }
 
   @Test
-  void aRareVariantIsNotNewButABugThatReplacesAnotherIs() {
+  void aRareVariantJoinsItsIssueButABugThatReplacesAnotherDoesNot() {
     night(VOTES, new Failing("two_leaders", "after a pause", 0, 1, 1));
     night(
         VOTES,
-        new Failing("vote_once", "after a restart", 20, 22, 1),
+        new Failing("vote_once", "after a restart", 20, 21, 1),
         new Failing("two_leaders", "elected", 0, 1, 1));
     assertThat(issues())
         .singleElement()
-        .matches(issue -> !issue.alarming() && issue.symptoms().size() == 4);
+        .matches(issue -> issue.alarming() && issue.symptoms().size() == 4);
 
     night(new Failing("vote_once", "after a timeout", 0, 3, 1));
     assertThat(issues()).extracting(Issue::state).containsExactly("new", "gone");
@@ -126,7 +126,7 @@ class NightComparisonTest {
     night(VOTES, new Failing("two_leaders", "elected", 0, 1, 1));
     assertThat(issues())
         .extracting(issue -> issue.state() + " " + questions(issue))
-        .containsExactly("ongoing vote_once two_leaders", "gone two_leaders");
+        .containsExactly("new two_leaders vote_once", "gone two_leaders");
   }
 
   @Test
@@ -157,7 +157,7 @@ class NightComparisonTest {
   }
 
   @Test
-  void theSameBugsWithNewSeedsSeldomRaiseAnAlarm() {
+  void theSameWaysWithNewSeedsSeldomRaiseAnAlarm() {
     Random dice = new Random(1);
     int alarms = 0;
     for (int night = 0; night < 200; night++) {
@@ -177,7 +177,15 @@ class NightComparisonTest {
                           run + 1,
                           1))
               .toArray(Failing[]::new));
-      alarms += line.nights.size() > 3 && issues().stream().anyMatch(Issue::alarming) ? 1 : 0;
+      alarms +=
+          line.nights.size() > 3
+                  && !tonight
+                      .answer()
+                      .marks()
+                      .novel()
+                      .containsAll(tonight.answer().marks().alarming())
+              ? 1
+              : 0;
     }
     assertThat(alarms).isLessThan(5);
   }
@@ -315,7 +323,7 @@ class NightComparisonTest {
             .map(
                 it ->
                     new IssueRow.MutedFailure(
-                        it.question, "w", it.key, it.to - it.from, runsANight))
+                        it.question, "w", it.key, it.to - it.from, runsANight, "main"))
             .toList();
     List<String> prints = Stream.of(all).map(NightComparisonTest::id).toList();
     line.issues.add(

@@ -9,6 +9,8 @@ import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.catalog.suite.StoreSuite;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -20,7 +22,10 @@ import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -85,7 +90,54 @@ final class PlayedCatalog {
   }
 
   PlayedCatalog add(String batch, int count, String letters, boolean withFingerprints) {
-    List<Failure> failures = withFingerprints ? failures(letters) : List.of();
+    return add(batch, count, letters, withFingerprints ? failures(letters) : List.of());
+  }
+
+  /**
+   * Adds runs of which so many have each fingerprint.
+   *
+   * @param questions those of the version in use: "xy", or "x"
+   */
+  PlayedCatalog add(String batch, int count, String questions, Map<Fingerprint, Integer> failing) {
+    List<List<Fingerprint>> byQuestion =
+        questions
+            .chars()
+            .mapToObj(Character::toString)
+            .map(
+                name ->
+                    failing.keySet().stream()
+                        .filter(it -> it.question().equals(name))
+                        .sorted(Comparator.comparing(Fingerprint::key))
+                        .flatMap(it -> Collections.nCopies(failing.get(it), it).stream())
+                        .toList())
+            .toList();
+    var alike = new LinkedHashMap<List<Failure>, Integer>();
+    for (int run = 0; run < count; run++) {
+      var failures = new ArrayList<Failure>();
+      for (int at = 0; at < byQuestion.size(); at++) {
+        if (run < byQuestion.get(at).size()) {
+          Fingerprint print = byQuestion.get(at).get(run);
+          failures.add(
+              new Failure(
+                  at, print.id(), "failed", print.key(), null, List.of(at), List.of(at), null));
+        }
+      }
+      alike.merge(failures, 1, Integer::sum);
+    }
+    alike.forEach(
+        (failures, times) -> {
+          var letters = new StringBuilder("n".repeat(byQuestion.size()));
+          failures.forEach(it -> letters.setCharAt(it.question(), 'h'));
+          add(batch, times, letters.toString(), failures);
+        });
+    return this;
+  }
+
+  void delete(String batch) throws Unavailable {
+    catalog.execute(new StartOrder(now(), OrderRow.Kind.DELETE, batch, null));
+  }
+
+  private PlayedCatalog add(String batch, int count, String letters, List<Failure> failures) {
     var results = new Results(letters, false, List.of(), Map.of());
     List<String> prints = failures.stream().map(Failure::fingerprint).toList();
     Call call = now();

@@ -22,7 +22,9 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private static final int LARGEST_NIGHT = 4 << 20;
 
   void addTo(Routes routes) {
-    routes.get(CHECK + "/digest", answering(call -> GateRoutes.reply(call, digest(call))));
+    routes.get(
+        CHECK + "/digest",
+        answering(call -> GateRoutes.reply(call, digest(call).noticingMissingRuns())));
     routes.get(CHECK + "/digest.md", answering(this::markdown));
     routes.get(CHECK + "/results", answering(this::results));
     routes.get(CHECK + "/gate", answering(this::report));

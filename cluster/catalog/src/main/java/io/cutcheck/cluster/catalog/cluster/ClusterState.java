@@ -69,4 +69,9 @@ public final class ClusterState {
     NUMBERS.set(tx, id, "id");
     return id;
   }
+
+  /** The block in which an id was given out, or one soon after it. */
+  public static long blockOf(long id) {
+    return id >> ID_BITS_A_BLOCK;
+  }
 }

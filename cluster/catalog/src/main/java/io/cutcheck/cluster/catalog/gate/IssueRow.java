@@ -29,11 +29,31 @@ public record IssueRow(
     }
   }
 
-  /** One fingerprint of one wording of its question, which {@code failed} of so many runs had. */
-  public record MutedFailure(String question, String wording, String key, int failed, int runs) {}
+  /**
+   * One fingerprint of one wording of its question, which {@code failed} of so many runs had.
+   *
+   * @param line whose rate it is; null for the rate where no line has had the issue
+   */
+  public record MutedFailure(
+      String question, String wording, String key, int failed, int runs, String line) {}
 
-  /** A person's word that two issues have one cause. The note may be null. */
-  public record Merge(String into, String note) {}
+  /**
+   * A person's word that two issues have one cause.
+   *
+   * @param note may be null
+   * @param fingerprints those that both had then, of which alone that was said. An older version
+   *     stored none, and its word counts for the two that founded the issues
+   */
+  public record Merge(String into, String note, List<String> fingerprints) {
+    public Merge {
+      fingerprints = fingerprints == null ? List.of() : List.copyOf(fingerprints);
+    }
+
+    /** One of an older version. */
+    public Merge(String into, String note) {
+      this(into, note, List.of());
+    }
+  }
 
   /** As it is before any client has set it. The mute and the merge may be null. */
   public static IssueRow of(String id, List<String> fingerprints, Mute mute, Merge merge) {

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * What the gate reported for one batch and suite.
  *
  * @param whole whether the batch was not short
+ * @param failures those that it failed on, or that the line's earlier nights excused
+ * @param withheld those that only a mute, a merge or {@code --since} excused. They excuse nothing.
+ *     It is null if 3.0 has written the night, whose failures may then have such ones too
  * @param issueRuns by an issue's id, how many runs had any of its failures
  */
 public record Night(
@@ -22,6 +25,7 @@ public record Night(
     boolean whole,
     List<Asked> questions,
     List<Reported> failures,
+    List<Reported> withheld,
     Map<String, Integer> issueRuns) {
 
   /**
@@ -48,7 +52,7 @@ public record Night(
    * One way in which a question failed, in so many runs.
    *
    * @param fingerprint a hash of the question's name and the key
-   * @param news whether it was new, back or escalating, muted or not
+   * @param news whether it was new, back or escalating
    * @param run one that has it, checked against the version {@code suite}
    */
   public record Reported(
@@ -79,7 +83,13 @@ public record Night(
     Objects.requireNonNull(batch, "batch");
     questions = List.copyOf(questions);
     failures = List.copyOf(failures);
+    withheld = withheld == null ? null : List.copyOf(withheld);
     issueRuns = new TreeMap<>(Map.copyOf(issueRuns));
+  }
+
+  /** Its failures, reported or withheld. A repeated gate may have made one of them both. */
+  public Stream<Reported> seen() {
+    return Stream.concat(failures.stream(), Stream.ofNullable(withheld).flatMap(List::stream));
   }
 
   /** With what a repetition of its gate has reported. That only ever adds. */
@@ -92,12 +102,13 @@ public record Night(
         Math.max(runs, again.runs),
         whole || again.whole,
         union(questions, again.questions, it -> List.of(it.question, it.wording), Asked::plus),
-        union(
-            failures,
-            again.failures,
-            it -> List.of(it.question, it.wording, it.key),
-            Reported::plus),
+        union(failures, again.failures),
+        withheld == null || again.withheld == null ? null : union(withheld, again.withheld),
         issues);
+  }
+
+  private static List<Reported> union(List<Reported> first, List<Reported> second) {
+    return union(first, second, it -> List.of(it.question, it.wording, it.key), Reported::plus);
   }
 
   private static <T> List<T> union(

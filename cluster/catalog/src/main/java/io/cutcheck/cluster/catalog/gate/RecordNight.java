@@ -35,7 +35,8 @@ public record RecordNight(Call call, String suite, Night night)
     IssueTable.join(
         tx,
         suite,
-        night.failures().stream()
+        night
+            .seen()
             .collect(
                 groupingBy(Night.Reported::issue, mapping(Night.Reported::fingerprint, toList()))));
     return new Recorded(line.get(), NightTable.record(tx, suite, line.get(), night));

@@ -1,0 +1,157 @@
+package io.cutcheck.cluster.gate;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * How often some failures of one question came on a line's nights, and whether a further batch is
+ * news beside that. Seeds differ from night to night, so a change counts only if chance would
+ * seldom bring it about. The <i>spell</i> is the nights from the last news on.
+ *
+ * <p>Which nights are compared never depends on the batch, and each comparison only gets surer with
+ * more failing or fewer passing runs. So neither can turn news into none.
+ */
+final class FailureSeries {
+  static final double CHANCE_OF_SURGE = 0.001;
+  private static final double CHANCE_OF_ABSENCE = 0.01;
+
+  /** Why the nights don't excuse a failure. */
+  enum News {
+    NEW,
+    BACK,
+    ESCALATING
+  }
+
+  /** At each place, the sum of the nights before it. The first night has the failures. */
+  private final List<Rate> sums = new ArrayList<>(List.of(Rate.NONE));
+
+  /** The same, as if the runs that a failing night left undecided had failed too, as they may. */
+  private final List<Rate> sumsAtWorst = new ArrayList<>(List.of(Rate.NONE));
+
+  /** The nights that lack the failures, but can't say that they had ended. */
+  private Rate unsure = Rate.NONE;
+
+  private final BitSet news = new BitSet();
+  private int spell;
+
+  /** Takes in the next night, on which so many runs had the failures. */
+  void add(NightCounts night, String question, int failed, boolean wasNews) {
+    Rate rate = night.rate(question, failed);
+    if (failed > 0 || !isEmpty() && night.closes(question)) {
+      // A night has the count of the version that decided most. Another may have found these.
+      int undecided = Math.max(0, night.runs() - rate.runs() - failed);
+      sumsAtWorst.add(sumsAtWorst.getLast().plus(rate).plus(new Rate(undecided, undecided)));
+      news.set(size(), wasNews);
+      spell = wasNews ? size() : spell;
+      sums.add(sums.getLast().plus(rate));
+    } else if (!isEmpty()) {
+      unsure = unsure.plus(rate);
+    }
+  }
+
+  boolean isEmpty() {
+    return size() == 0;
+  }
+
+  /** Empty if the nights excuse it, or it has no failure. */
+  Optional<News> judge(Rate now) {
+    if (now.failed() == 0) {
+      return Optional.empty();
+    }
+    if (isEmpty()) {
+      return Optional.of(News.NEW);
+    }
+    return isBack(now)
+        ? Optional.of(News.BACK)
+        : Optional.of(News.ESCALATING).filter(_ -> surges(now));
+  }
+
+  /** Whether the line has been told of a rate far above this one, and is still there. */
+  boolean hasOutgrown(Rate rate) {
+    return !isEmpty() && night(spell).isFarAbove(rate) && night(size() - 1).isFarAbove(rate);
+  }
+
+  /**
+   * It is held against the spell's first nights, so that a rate can't creep up, and against its
+   * last, so that what was mostly fixed can't return.
+   */
+  boolean surges(Rate now) {
+    return IntStream.range(spell, size())
+            .anyMatch(
+                at ->
+                    now.exceeds(sum(spell, at + 1), CHANCE_OF_SURGE)
+                        || now.exceeds(sum(at, size()), CHANCE_OF_SURGE))
+        || !isEmpty() && isUnprecedented(now);
+  }
+
+  /**
+   * A night of under half the usual size says little of a rate. It sets no precedent, but as the
+   * last news for twice its failing runs.
+   */
+  private boolean isUnprecedented(Rate now) {
+    Rate all = sums.getLast();
+    return IntStream.range(0, size())
+            .mapToObj(this::night)
+            .filter(night -> 2L * night.runs() * size() >= all.runs())
+            .allMatch(now::isFarAbove)
+        && (now.isFarAbove(night(spell)) || now.failed() > 2 * night(spell).failed())
+        && now.exceeds(all.plus(unsure), CHANCE_OF_SURGE);
+  }
+
+  /** A return in a few runs may not tell, so each absence of the spell is judged again. */
+  private boolean isBack(Rate now) {
+    long absences =
+        IntStream.range(1, spell)
+            .filter(at -> night(at - 1).failed() == 0 && night(at).failed() > 0 && !news.get(at))
+            .count();
+    int gone = spell + 1;
+    for (int end = gone; end <= size(); end++) {
+      if (end < size() && night(end).failed() == 0) {
+        continue;
+      }
+      if (gone < end) {
+        // A flaky bug skips nights again and again. All its absences get under twice the first's.
+        absences++;
+        double chance = CHANCE_OF_ABSENCE / absences / absences;
+        Rate before = sumsAtWorst.get(gone).minus(sumsAtWorst.get(spell));
+        if (!now.isRare() && Math.pow(1 - before.share(), sum(gone, end).runs()) < chance
+            || isTooLong(gone, end, now, chance)) {
+          return true;
+        }
+      }
+      gone = end + 1;
+    }
+    return false;
+  }
+
+  /**
+   * Whether failures that fell evenly on the nights around the absence would seldom have missed it.
+   * Two of them say nothing, since the nights were chosen to begin and end with one.
+   */
+  private boolean isTooLong(int gone, int end, Rate now, double chance) {
+    Rate after = sum(end, size()).plus(now);
+    for (int start = gone - 1; start >= 0 && night(start).failed() > 0; start--) {
+      Rate around = sum(start, gone).plus(after);
+      if (new Rate(around.failed() - 2, around.runs() - 2)
+          .isUnlikelyBeside(sum(gone, end), chance)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int size() {
+    return sums.size() - 1;
+  }
+
+  private Rate night(int at) {
+    return sum(at, at + 1);
+  }
+
+  private Rate sum(int from, int before) {
+    return sums.get(before).minus(sums.get(from));
+  }
+}

@@ -1,0 +1,130 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.gate.FailureSeries.News;
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides which of a batch's failures are excused. A failure is <i>news</i> unless its own nights
+ * on the line excuse it, and <i>alarming</i> if it is news that no person's word excuses either.
+ * How failures are grouped into issues has no part in that. Several ways of failing one question
+ * are also judged together, which can only add alarms.
+ */
+final class GateRule {
+  private final BatchFailures tonight;
+  private final LineHistory line;
+  private final LineMutes mutes;
+  private final Map<Fingerprint, News> news = new HashMap<>();
+  private final Set<Fingerprint> muted = new HashSet<>();
+  private final Set<Fingerprint> beyondMute = new HashSet<>();
+  private final Set<Fingerprint> merged = new HashSet<>();
+
+  /**
+   * @param merges the ids of the fingerprints that people have called one bug, for each such bug
+   */
+  GateRule(
+      BatchFailures tonight, LineHistory line, LineMutes mutes, Collection<Set<String>> merges) {
+    this.tonight = tonight;
+    this.line = line;
+    this.mutes = mutes;
+    List<Fingerprint> prints = tonight.runs().fingerprints();
+    for (Fingerprint print : prints) {
+      Rate now = tonight.rate(List.of(print));
+      line.of(print).judge(now).ifPresent(why -> news.put(print, why));
+      if (mutes.has(print)) {
+        muted.add(print);
+        holdToMute(List.of(print), line.of(print));
+      }
+    }
+    prints.stream().map(Fingerprint::question).distinct().forEach(it -> judgeTogether(it, merges));
+  }
+
+  private void judgeTogether(String question, Collection<Set<String>> merges) {
+    var reported = new ArrayList<Fingerprint>();
+    for (Set<Fingerprint> cohort : line.cohorts(question)) {
+      holdToLine(question, cohort);
+      reported.addAll(cohort);
+    }
+    holdToLine(question, reported);
+    for (List<Fingerprint> ofOneMute : mutes.of(question)) {
+      List<Fingerprint> quiet = ofOneMute.stream().filter(it -> !isAlarming(it)).toList();
+      if (quiet.size() > 1) {
+        holdToMute(quiet, line.of(question, quiet));
+      }
+    }
+    merges.forEach(ids -> holdToMerge(question, reported, ids));
+  }
+
+  /** What is news by itself is left out, so that it does not bring blame on the others. */
+  private void holdToLine(String question, Collection<Fingerprint> prints) {
+    List<Fingerprint> quiet =
+        prints.stream().filter(it -> !news.containsKey(it) && !mutes.has(it)).toList();
+    List<Fingerprint> present = tonights(quiet);
+    if (quiet.size() > 1 && !present.isEmpty()) {
+      line.of(question, quiet)
+          .judge(tonight.rate(quiet))
+          .ifPresent(why -> present.forEach(print -> news.put(print, why)));
+    }
+  }
+
+  /** Going beyond a mute is news once. From then on the line's nights alone judge. */
+  private void holdToMute(List<Fingerprint> prints, FailureSeries series) {
+    Rate now = tonight.rate(prints);
+    Rate mute = mutes.rate(prints);
+    if (MuteRates.isBeyond(now, mute) || now.isFarAbove(mute) && series.surges(now)) {
+      for (Fingerprint print : tonights(prints)) {
+        muted.remove(print);
+        if (!series.hasOutgrown(mute) || series.surges(now)) {
+          news.putIfAbsent(print, News.ESCALATING);
+          beyondMute.add(print);
+        }
+      }
+    }
+  }
+
+  /**
+   * A person has said that the fingerprints with these ids are one bug. Those that the line lacks
+   * then share the nights, and so the rate, of those of their question that it has reported.
+   */
+  private void holdToMerge(String question, List<Fingerprint> reported, Set<String> ids) {
+    List<Fingerprint> unseen =
+        tonight.runs().fingerprints().stream()
+            .filter(it -> it.question().equals(question) && news.get(it) == News.NEW)
+            .filter(it -> !mutes.has(it) && ids.contains(it.id()))
+            .toList();
+    if (!unseen.isEmpty()) {
+      var all = new ArrayList<>(unseen);
+      reported.stream().filter(it -> ids.contains(it.id())).forEach(all::add);
+      if (line.of(question, all).judge(tonight.rate(all)).isEmpty()) {
+        merged.addAll(unseen);
+      }
+    }
+  }
+
+  private List<Fingerprint> tonights(List<Fingerprint> prints) {
+    return prints.stream().filter(print -> tonight.runs().count(print) > 0).toList();
+  }
+
+  boolean isNews(Fingerprint print) {
+    return news.containsKey(print);
+  }
+
+  /** What is new or back may also have escalated beyond its mute. */
+  boolean is(News kind, Fingerprint print) {
+    return news.get(print) == kind || kind == News.ESCALATING && beyondMute.contains(print);
+  }
+
+  boolean isMuted(Fingerprint print) {
+    return muted.contains(print);
+  }
+
+  boolean isAlarming(Fingerprint print) {
+    return isNews(print) && !muted.contains(print) && !merged.contains(print);
+  }
+}

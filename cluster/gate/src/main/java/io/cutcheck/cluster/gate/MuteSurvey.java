@@ -1,0 +1,99 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.view.issues.Fingerprint;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds what a mute of one issue stores: each line's rates, from its recorded nights, and general
+ * ones, from the batches, for whatever has no line that has had the issue.
+ */
+record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, String issue) {
+  /** A row has a limit. {@link LineMutes} works out the rates of any further lines. */
+  private static final int MOST_LINES = 16;
+
+  /** To mute an issue again lowers no rate, but drops the failures that have ended. */
+  List<MutedFailure> now() throws Unavailable {
+    List<MutedFailure> old =
+        listing.known().mute(issue).map(IssueRow.Mute::failures).orElse(List.of());
+    Map<String, List<Night>> lines = lines(old);
+    var all = new ArrayList<>(batches(_ -> true));
+    lines.values().forEach(all::addAll);
+    List<MutedFailure> failures = MuteRates.unrated(this::has, all);
+    var rated = new ArrayList<>(renewed(null, general(failures), old));
+    lines.forEach(
+        (line, nights) ->
+            rated.addAll(renewed(line, MuteRates.measure(line, failures, nights), old)));
+    // A node of 3.0 knows of no lines here, and takes the first.
+    rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
+    return rated;
+  }
+
+  /**
+   * For a mute of 2.1, which stored no rate and excused no escalation. Only the batches from before
+   * it can say what was muted.
+   */
+  List<MutedFailure> asOf(Instant muted) {
+    List<Night> before = batches(batch -> Instant.parse(batch.created()).isBefore(muted));
+    List<MutedFailure> failures = MuteRates.unrated(this::has, before);
+    return MuteRates.adjusted(
+        MuteRates.measure(null, failures, before),
+        MuteRates.measure(null, failures, MuteRates.untilEscalation(failures, before)),
+        Rate.LOWEST_FIRST.reversed());
+  }
+
+  /** A pull request counts only if nothing else has the issue. */
+  private List<MutedFailure> general(List<MutedFailure> failures) {
+    List<MutedFailure> rated =
+        MuteRates.measure(null, failures, batches(batch -> batch.declared().base() == null));
+    return rated.isEmpty() ? MuteRates.measure(null, failures, batches(_ -> true)) : rated;
+  }
+
+  private static List<MutedFailure> renewed(
+      String line, List<MutedFailure> measured, List<MutedFailure> old) {
+    List<MutedFailure> its = old.stream().filter(it -> Objects.equals(it.line(), line)).toList();
+    return measured.isEmpty() ? its : MuteRates.adjusted(measured, its, Rate.LOWEST_FIRST);
+  }
+
+  private Map<String, List<Night>> lines(List<MutedFailure> old) throws Unavailable {
+    List<String> names =
+        Stream.concat(
+                old.stream().map(MutedFailure::line),
+                listing.batches().reversed().stream()
+                    .map(it -> Baseline.of(listing.rows().get(it.batchId())).nightsOf()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .limit(MOST_LINES)
+            .toList();
+    var lines = new LinkedHashMap<String, List<Night>>();
+    for (String line : names) {
+      lines.put(line, catalog.readRecent(new ReadRecords(suite, line, 0)).nights());
+    }
+    return lines;
+  }
+
+  private List<Night> batches(Predicate<BatchRow> wanted) {
+    return listing.batches().stream()
+        .filter(it -> wanted.test(listing.rows().get(it.batchId())))
+        .map(it -> it.reportedWhole(Fingerprint::id))
+        .toList();
+  }
+
+  private boolean has(Fingerprint print) {
+    return listing.known().isPartOf(issue, print)
+        || listing.all() != null && issue.equals(listing.all().shownIssueOf(print));
+  }
+}

@@ -1,0 +1,153 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The rule of docs/issues.md, written plainly, for batches that decide what they are asked. It
+ * shares no code with the gate.
+ *
+ * @param nights the line's, before tonight
+ * @param mutes for each, the rates of its fingerprints on this line
+ * @param merges the fingerprints that people have called one bug, for each such bug
+ */
+record GateModel(
+    List<Recorded> nights, List<Map<Fingerprint, ModelRate>> mutes, List<Set<Fingerprint>> merges) {
+  /** A batch. Its questions are the letters of {@code asked}. */
+  record Sent(int runs, boolean whole, String asked, Map<Fingerprint, Integer> failing) {
+    ModelRate rate(Collection<Fingerprint> prints) {
+      return new ModelRate(prints.stream().mapToInt(it -> failing.getOrDefault(it, 0)).sum(), runs);
+    }
+  }
+
+  /** The gate fails if any is {@code told}. What is neither that nor {@code old} is withheld. */
+  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old) {
+    boolean reports(Fingerprint print) {
+      return told.contains(print) || old.contains(print);
+    }
+  }
+
+  Recorded judge(Sent now) {
+    var news = new HashSet<Fingerprint>();
+    var excused = new HashSet<Fingerprint>();
+    for (String question : now.asked.split("")) {
+      judge(now, question, news, excused);
+    }
+    Set<Fingerprint> all = now.failing.keySet();
+    return new Recorded(
+        now,
+        where(all, it -> news.contains(it) && !excused.contains(it)),
+        where(all, it -> !news.contains(it)));
+  }
+
+  private void judge(Sent now, String question, Set<Fingerprint> news, Set<Fingerprint> excused) {
+    Predicate<Fingerprint> ours = it -> it.question().equals(question);
+    Predicate<Fingerprint> unmuted = it -> mutes.stream().noneMatch(mute -> mute.containsKey(it));
+    Predicate<Fingerprint> reported = it -> nights.stream().anyMatch(night -> night.reports(it));
+    // Each fingerprint alone; then those that came on one night; then all of the question's.
+    news.addAll(where(now.failing.keySet(), ours.and(it -> isNews(now, question, Set.of(it)))));
+    var known = new HashSet<Fingerprint>();
+    var groups = new ArrayList<Set<Fingerprint>>();
+    for (Recorded night : nights) {
+      groups.add(where(night.batch.failing.keySet(), ours.and(night::reports).and(known::add)));
+    }
+    groups.add(known);
+    for (Set<Fingerprint> group : groups) {
+      Set<Fingerprint> quiet = where(group, unmuted.and(it -> !news.contains(it)));
+      news.addAll(isNews(now, question, quiet) ? where(quiet, now.failing::containsKey) : Set.of());
+    }
+    for (Map<Fingerprint, ModelRate> mute : mutes) {
+      Set<Fingerprint> its = where(mute.keySet(), ours);
+      excused.addAll(its);
+      its.forEach(it -> holdToMute(now, question, Set.of(it), mute, news, excused));
+      holdToMute(
+          now,
+          question,
+          where(its, it -> excused.contains(it) || !news.contains(it)),
+          mute,
+          news,
+          excused);
+    }
+    for (Set<Fingerprint> merge : merges) {
+      Set<Fingerprint> its = where(merge, ours.and(reported.or(unmuted)));
+      excused.addAll(isNews(now, question, its) ? Set.of() : where(its, reported.negate()));
+    }
+  }
+
+  private void holdToMute(
+      Sent now,
+      String question,
+      Set<Fingerprint> prints,
+      Map<Fingerprint, ModelRate> mute,
+      Set<Fingerprint> news,
+      Set<Fingerprint> excused) {
+    ModelRate rate = now.rate(prints);
+    ModelRate limit = ModelRate.together(prints.stream().map(mute::get).toList());
+    ModelSeries series = series(question, prints);
+    if (rate.exceeds(limit, rate.isRare() ? 0.001 : 0.01)
+        || rate.isFarAbove(limit) && series.surges(rate)) {
+      excused.removeAll(prints);
+      if (series.surges(rate) || !series.hasOutgrown(limit)) {
+        news.addAll(where(prints, now.failing::containsKey));
+      }
+    }
+  }
+
+  private boolean isNews(Sent now, String question, Set<Fingerprint> prints) {
+    return series(question, prints).isNews(now.rate(prints));
+  }
+
+  private ModelSeries series(String question, Set<Fingerprint> prints) {
+    var series = new ModelSeries();
+    for (Recorded night : nights) {
+      ModelRate rate = night.batch.rate(where(prints, night::reports));
+      if (rate.failed() > 0) {
+        boolean told = prints.stream().anyMatch(night.told::contains);
+        series.addFailing(rate, told && (prints.size() == 1 || series.isNews(rate)));
+      } else if (night.batch.asked.contains(question) && night.batch.rate(prints).failed() == 0) {
+        series.addClean(rate, night.batch.whole);
+      }
+    }
+    return series;
+  }
+
+  /** An issue's rates as of the last of these batches that has it; none if none has. */
+  static Map<Fingerprint, ModelRate> ratesOf(Set<Fingerprint> issue, List<Sent> batches) {
+    var rates = new HashMap<Fingerprint, ModelRate>();
+    for (Fingerprint print : issue) {
+      var its =
+          new ArrayList<>(
+              batches.reversed().stream()
+                  .dropWhile(it -> it.rate(issue).failed() == 0)
+                  .filter(it -> it.asked.contains(print.question()))
+                  .map(it -> it.rate(Set.of(print)))
+                  .toList());
+      boolean wasSeen = ModelRate.sum(its).failed() > 0;
+      while (wasSeen && its.getLast().failed() == 0) {
+        its.removeLast();
+      }
+      int count = 0;
+      while (count < Math.min(7, its.size())
+          && its.get(count).isLike(ModelRate.sum(its.subList(0, count)))) {
+        count++;
+      }
+      ModelRate rate = ModelRate.sum(its.subList(0, count));
+      if (wasSeen ? rate.failed() > 0 : rate.runs() > 0) {
+        rates.put(print, rate);
+      }
+    }
+    return rates;
+  }
+
+  static Set<Fingerprint> where(Collection<Fingerprint> prints, Predicate<Fingerprint> wanted) {
+    return prints.stream().filter(wanted).collect(Collectors.toCollection(HashSet::new));
+  }
+}

@@ -1,0 +1,290 @@
+package io.cutcheck.cluster.gate;
+
+import static io.cutcheck.cluster.gate.PlayedCatalog.MAIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.IssueTable;
+import io.cutcheck.cluster.catalog.gate.MuteIssue;
+import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.query.Suite;
+import io.cutcheck.view.digest.BatchDigest;
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Histories that end in a regression. Counts are those of the ways of failing x, in order. */
+class RegressionsTest {
+  private static final Baseline PULL = new Baseline(null, "main", null);
+  private static final Baseline RELEASE = new Baseline("release", null, null);
+
+  private final PlayedCatalog played = new PlayedCatalog();
+  private final IssueService issues = played.batches.issues();
+  private int batches;
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, 20, 20, 20, 1", "1, 8, 60, 60, 1", "60, 200, 16, 20, 1", "60, 200, 10, 10, 1",
+        "120, 200, 200, 200, 1",
+    "1, 2000, 2, 20, 1", "5, 200, 25, 200, 1", "5, 20, 9, 20, 0", "120, 200, 140, 200, 0",
+        "20, 20, 20, 20, 0"
+  })
+  void aSurgeFailsAtAnyRate(int old, int oldRuns, int now, int runs, int exit) throws Exception {
+    gate(MAIN, oldRuns, old);
+    assertThat(gate(PULL, runs, now)).isEqualTo(exit);
+    assertThat(gate(new Baseline(null, null, "b1"), runs, now)).isEqualTo(exit);
+    assertThat(gate(MAIN, runs, now)).isEqualTo(exit);
+    assertThat(gate(MAIN, runs, now)).as("once it is reported").isZero();
+  }
+
+  @Test
+  void soDoesOneThatCreepsUp() throws Exception {
+    gate(MAIN, 200, 10);
+    assertThat(gate(MAIN, 200, 19)).isZero();
+    assertThat(gate(MAIN, 200, 37)).isOne();
+  }
+
+  @Test
+  void andOneOfABugThatWasMostlyFixed() throws Exception {
+    gate(MAIN, 40, 20);
+    nights(3, 40, 1);
+    assertThat(gate(MAIN, 40, 20)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneThatIsSpreadOverTenWays(boolean isMuted) throws Exception {
+    gate(MAIN, 100, IntStream.generate(() -> 1).limit(10).toArray());
+    if (isMuted) {
+      mute(0);
+    }
+    assertThat(gate(MAIN, 100, IntStream.generate(() -> 6).limit(10).toArray())).isOne();
+    assertThat(gate(MAIN, 100, IntStream.generate(() -> 6).limit(10).toArray())).isZero();
+  }
+
+  @Test
+  void aBugIsBackThoughAnotherOfItsIssueCameBackFirst() throws Exception {
+    gate(MAIN, 40, 8, 8);
+    nights(10, 40);
+    assertThat(gate(MAIN, 40, 8)).isOne();
+    assertThat(gate(MAIN, 40, 8, 8)).isOne();
+  }
+
+  @Test
+  void orThoughTheCleanNightsLeftAnotherQuestionOut() throws Exception {
+    var both = Map.of(way(0), 20, new Fingerprint("y", "0"), 20);
+    played.add("full", 40, "xy", both).gate("full", MAIN);
+    played.use(PlayedCatalog.SUITE.substring(0, PlayedCatalog.SUITE.indexOf("[y]")));
+    played.add("quick", 40, "x", Map.of()).gate("quick", MAIN);
+    played.use(PlayedCatalog.SUITE);
+    assertThat(played.add("again", 40, "xy", both).gate("again", MAIN)).isOne();
+  }
+
+  @Test
+  void aNewWayFailsHoweverRareAndWhateverElseFails() throws Exception {
+    gate(MAIN, 200, 100);
+    assertThat(gate(PULL, 20, 0, 0, 2)).isOne();
+    assertThat(gate(PULL, 200, 100, 1)).isOne();
+    mute(0);
+    assertThat(gate(PULL, 200, 100, 1)).as("muted with its issue").isZero();
+    assertThat(gate(PULL, 200, 100, 9)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMuteHoldsALineToItsOwnRate(boolean isAnotherLine) throws Exception {
+    nights(2, 60, 3);
+    gate(isAnotherLine ? RELEASE : PULL, 20, 20);
+    mute(0);
+    assertThat(gate(MAIN, 60, 60)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "10, false", "3, true"})
+  void aMuteLeavesOutWhatWasFixed(int nightsAgo, boolean wasMuted) throws Exception {
+    gate(MAIN, 40, 2, 20);
+    if (wasMuted) {
+      mute(0);
+    }
+    nights(nightsAgo, 40, 2);
+    mute(0);
+    assertThat(gate(MAIN, 40, 2, 15)).isOne();
+  }
+
+  @Test
+  void mutingAgainLowersNoRate() throws Exception {
+    gate(MAIN, 8, 4);
+    mute(0);
+    assertThat(List.of(gate(MAIN, 100), gate(MAIN, 60, 30), gate(MAIN, 8, 4))).containsOnly(0);
+    mute(0);
+    assertThat(played.gate("b3", MAIN)).isZero();
+  }
+
+  @Test
+  void whatOnlyAMuteHasExcusedIsNewOnceItIsUnmuted() throws Exception {
+    gate(PULL, 6, 5);
+    mute(0);
+    assertThat(List.of(gate(MAIN, 6, 5), gate(MAIN, 6, 5))).containsOnly(0);
+    issues.unmute(played.now(), "s", way(0).id());
+    assertThat(List.of(gate(MAIN, 6, 5), gate(MAIN, 6, 5))).containsExactly(1, 0);
+  }
+
+  @Test
+  void andSoForAMerge() throws Exception {
+    gate(MAIN, 40, 5);
+    assertThat(gate(PULL, 40, 0, 5)).isOne();
+    issues.merge(played.now(), "s", way(1).id(), way(0).id(), null);
+    assertThat(gate(MAIN, 40, 0, 5)).isZero();
+    issues.unmerge(played.now(), "s", way(1).id());
+    assertThat(gate(MAIN, 40, 0, 5)).isOne();
+  }
+
+  @Test
+  void aNightThatIsDeletedAndSentAgainIsTheSameNight() throws Exception {
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(played.night("mon", 10).gate("mon", MAIN)).isOne();
+      played.delete("mon");
+    }
+    assertThat(played.add("mon", 10, "nn").gate("mon", MAIN)).as("its passing half").isEqualTo(3);
+    assertThat(played.night("tue", 10).gate("tue", MAIN)).isZero();
+  }
+
+  @Test
+  void aLineOfOneSizeMissesASingleRun() throws Exception {
+    nights(2, 20);
+    assertThat(played.add("lost", 19, "nn").gate("lost", MAIN)).isEqualTo(3);
+    gate(MAIN, 19);
+    assertThat(played.add("varied", 18, "nn").gate("varied", MAIN)).isZero();
+  }
+
+  @Test
+  void aShortBatchMayYetReachWhatIsExpectedSometimes() throws Exception {
+    played.use(PlayedCatalog.SUITE + "expect = 'sometimes'\n");
+    played.batches.declare(played.now(), "mon", MAIN, 10);
+    assertThat(played.add("mon", 2, "nn").gate("mon", MAIN)).isEqualTo(3);
+    assertThat(played.digest("mon").queries()).noneMatch(BatchDigest.Row::unreached);
+    assertThat(played.batches.summary("mon", "s", 0).queries().getLast().unreached()).isFalse();
+    assertThat(played.batches.digests().results("mon", "s").queries().getLast().unreached())
+        .isFalse();
+    assertThat(played.add("mon", 8, "nn").gate("mon", MAIN)).isOne();
+  }
+
+  @Test
+  void theNightsOfTheLastVersionExcuseOnlyWhatTheyReported() throws Exception {
+    oldNight(true, 20, 5);
+    oldNight(false, 20, 6, 2);
+    assertThat(gate(PULL, 20, 6)).isZero();
+    assertThat(gate(PULL, 20, 6, 2)).as("it was taken for a variant").isOne();
+    oldNight(false, 20, 20);
+    assertThat(gate(PULL, 20, 20)).as("that surge was missed").isOne();
+  }
+
+  @Test
+  void andNothingThatMayHaveBeenMuted() throws Exception {
+    oldMute(6, 5);
+    oldNight(true, 6, 5);
+    assertThat(gate(PULL, 6, 5)).isZero();
+    issues.unmute(played.now(), "s", way(0).id());
+    assertThat(gate(PULL, 6, 5)).isOne();
+  }
+
+  @Test
+  void itsMutesAreHeldToWhatTheLineHadThen() throws Exception {
+    oldNight(true, 60, 12, 30);
+    oldNight(false, 60, 12);
+    oldMute(60, 60, 30);
+    nights(3, 60);
+    assertThat(gate(PULL, 60, 12)).isZero();
+    assertThat(gate(PULL, 60, 60)).as("a pull request's rate").isOne();
+    assertThat(gate(PULL, 60, 12, 30)).as("a bug that was fixed").isOne();
+  }
+
+  @Test
+  void aMuteWithoutARateTakesNoneFromLaterBatches() throws Exception {
+    var mute = new IssueRow.Mute(null, List.of(), played.time());
+    played.catalog.commit(
+        tx -> {
+          IssueTable.put(tx, "s", IssueRow.of(way(0).id(), List.of(way(0).id()), mute, null));
+          return null;
+        });
+    String batch = batch(Baseline.NONE, 40, 30);
+    issues.rateOldMutes();
+    assertThat(played.gate(batch, Baseline.NONE)).isOne();
+  }
+
+  /** Records a night of main from the JSON that 3.0 wrote. All its failures are one issue. */
+  private void oldNight(boolean news, int runs, int... failing) throws Exception {
+    String batch = batch(MAIN, runs, failing);
+    ObjectNode json =
+        CatalogCodec.MAPPER.valueToTree(
+            played.batches.digests().report(batch, "s", MAIN, 0, "").night());
+    json.retain("batchId", "batch", "runs", "whole", "questions", "issueRuns");
+    var failures = json.putArray("failures");
+    for (int at = 0; at < failing.length; at++) {
+      failures.add(
+          described(at)
+              .put("fingerprint", way(at).id())
+              .put("issue", way(0).id())
+              .put("runs", failing[at])
+              .put("news", news));
+    }
+    played.batches.record(
+        played.now(), batch, "s", CatalogCodec.MAPPER.treeToValue(json, Night.class));
+  }
+
+  private void oldMute(int runs, int... failing) throws Exception {
+    ObjectNode json = CatalogCodec.MAPPER.createObjectNode();
+    var failures = json.putArray("failures");
+    for (int at = 0; at < failing.length; at++) {
+      failures.add(described(at).put("failed", failing[at]).put("runs", runs));
+    }
+    List<String> ids = IntStream.range(0, failing.length).mapToObj(at -> way(at).id()).toList();
+    IssueRow.Mute mute = CatalogCodec.MAPPER.treeToValue(json, IssueRow.Mute.class);
+    played.catalog.execute(
+        new MuteIssue(played.now(), "s", ids.getFirst(), Map.of(ids.getFirst(), ids), mute));
+  }
+
+  private static ObjectNode described(int way) throws Exception {
+    String wording = Wording.of(Suite.parse(PlayedCatalog.SUITE).questions().getFirst());
+    return CatalogCodec.MAPPER
+        .createObjectNode()
+        .put("question", "x")
+        .put("wording", wording)
+        .put("key", way(way).key());
+  }
+
+  private static Fingerprint way(int number) {
+    return new Fingerprint("x", String.valueOf(number));
+  }
+
+  private void mute(int way) throws Exception {
+    issues.mute(played.now(), "s", way(way).id(), null);
+  }
+
+  private void nights(int count, int runs, int... failing) throws Exception {
+    for (int night = 0; night < count; night++) {
+      gate(MAIN, runs, failing);
+    }
+  }
+
+  private int gate(Baseline baseline, int runs, int... failing) throws Exception {
+    return played.gate(batch(baseline, runs, failing), baseline);
+  }
+
+  private String batch(Baseline baseline, int runs, int... failing) throws Exception {
+    batches++;
+    String name = "b" + batches;
+    var counts = new HashMap<Fingerprint, Integer>();
+    IntStream.range(0, failing.length).forEach(at -> counts.put(way(at), failing[at]));
+    played.add(name, runs, "xy", counts).batches.declare(played.now(), name, baseline, runs);
+    return name;
+  }
+}

@@ -1,0 +1,160 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.common.Prefixes;
+import io.cutcheck.cluster.gate.GateModel.Recorded;
+import io.cutcheck.cluster.gate.GateModel.Sent;
+import io.cutcheck.view.issues.Fingerprint;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+
+/** Does the same to the real gate, on a catalog in memory, and to the {@link GateModel}. */
+final class SeededHistory {
+  private static final String NO_LINE = "";
+
+  /** The exit codes of one gate. */
+  record Exits(int real, int model) {}
+
+  private record Kept(Sent batch, Baseline baseline) {}
+
+  private final PlayedCatalog played = new PlayedCatalog();
+  private final Map<String, Kept> batches = new LinkedHashMap<>();
+  private final Set<Fingerprint> seen = new HashSet<>();
+
+  /** By line, and by the batch's name in order. */
+  private final Map<String, Map<String, Recorded>> lines = new HashMap<>();
+
+  /** By issue and line. */
+  private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new HashMap<>();
+
+  /** By the issue that was merged. */
+  private final Map<String, Set<Fingerprint>> merges = new HashMap<>();
+
+  /** A name may be used again only for the last night of its line, with the same runs. */
+  Exits gate(String name, Sent batch, Baseline baseline) throws Exception {
+    String suite = PlayedCatalog.SUITE;
+    played.use("x".equals(batch.asked()) ? suite.substring(0, suite.indexOf("[y]")) : suite);
+    played.add(name, batch.runs(), batch.asked(), batch.failing());
+    played.batches.declare(played.now(), name, baseline, batch.runs() + (batch.whole() ? 0 : 1));
+    batches.put(name, new Kept(batch, baseline));
+    seen.addAll(batch.failing().keySet());
+
+    String line = baseline.nightsOf();
+    var before = new LinkedHashMap<>(lines.computeIfAbsent(line, _ -> new LinkedHashMap<>()));
+    before.remove(name);
+    KnownIssues known = known();
+    var rates =
+        mutes.entrySet().stream()
+            .filter(it -> !merges.containsKey(it.getKey()))
+            .map(
+                it -> {
+                  var its =
+                      new HashMap<>(it.getValue().getOrDefault(line, it.getValue().get(NO_LINE)));
+                  its.keySet().retainAll(membersOf(known, it.getKey()));
+                  return Map.copyOf(its);
+                })
+            .toList();
+    Recorded night =
+        new GateModel(List.copyOf(before.values()), rates, List.copyOf(merges.values()))
+            .judge(batch);
+    int exit = night.told().isEmpty() ? batch.whole() ? 0 : 3 : 1;
+    if (baseline.line() != null) {
+      Recorded all = lines.get(line).computeIfAbsent(name, _ -> night);
+      all.told().addAll(night.told());
+      all.old().addAll(night.old());
+    }
+    return new Exits(played.gate(name, baseline), exit);
+  }
+
+  boolean excuses(String batch, Fingerprint print) throws Exception {
+    return played.batches.digests().report(batch, "s", Baseline.NONE, 0, "").excused().stream()
+        .anyMatch(it -> print.equals(new Fingerprint(it.question(), it.key())));
+  }
+
+  void delete(String name) throws Exception {
+    played.delete(name);
+    batches.remove(name);
+  }
+
+  void mute(Fingerprint print) throws Exception {
+    played.batches.issues().mute(played.now(), "s", print.id(), null);
+    Set<Fingerprint> issue = membersOf(known(), issueOf(print));
+    var rates =
+        mutes.computeIfAbsent(issueOf(print), _ -> new HashMap<>(Map.of(NO_LINE, Map.of())));
+    var found = new HashMap<String, Map<Fingerprint, ModelRate>>();
+    lines.forEach(
+        (line, nights) ->
+            found.put(
+                line,
+                GateModel.ratesOf(issue, nights.values().stream().map(Recorded::batch).toList())));
+    var general =
+        GateModel.ratesOf(
+            issue,
+            batches.values().stream()
+                .filter(it -> it.baseline.base() == null)
+                .map(Kept::batch)
+                .toList());
+    found.put(
+        NO_LINE,
+        general.isEmpty()
+            ? GateModel.ratesOf(issue, batches.values().stream().map(Kept::batch).toList())
+            : general);
+    found.values().removeIf(Map::isEmpty);
+    var higher = BinaryOperator.maxBy(Comparator.comparingDouble(ModelRate::share));
+    found.forEach(
+        (line, its) ->
+            its.replaceAll(
+                (it, rate) ->
+                    higher.apply(rates.getOrDefault(line, its).getOrDefault(it, rate), rate)));
+    rates.putAll(found);
+  }
+
+  void unmute(Fingerprint print) throws Exception {
+    played.batches.issues().unmute(played.now(), "s", print.id());
+    mutes.remove(issueOf(print));
+    mutes.remove(known().issueOf(print).orElseThrow());
+  }
+
+  /** It undoes the merge that there is, or else merges these two if they are of two issues. */
+  void toggleMerge(Fingerprint part, Fingerprint into) throws Exception {
+    if (!merges.isEmpty()) {
+      played.batches.issues().unmerge(played.now(), "s", merges.keySet().iterator().next());
+      merges.clear();
+    } else if (!shownAs(part).equals(shownAs(into))) {
+      played.batches.issues().merge(played.now(), "s", part.id(), into.id(), null);
+      merges.put(known().issueOf(part).orElseThrow(), membersOf(known(), issueOf(into)));
+    }
+  }
+
+  /** Those that a person can find in the list of issues. */
+  List<Fingerprint> listed() {
+    return batches.values().stream()
+        .flatMap(it -> it.batch.failing().keySet().stream())
+        .distinct()
+        .sorted(Comparator.comparing(Fingerprint::toString))
+        .toList();
+  }
+
+  private String shownAs(Fingerprint print) throws Exception {
+    return played.batches.issues().describe("s", print.id(), Prefixes.ANY).id();
+  }
+
+  /** Which failures a person means by an issue is all that the model takes from the real one. */
+  private Set<Fingerprint> membersOf(KnownIssues known, String issue) {
+    return GateModel.where(
+        seen, it -> issue.equals(known.issueOf(it).map(known::shownAs).orElse(null)));
+  }
+
+  private String issueOf(Fingerprint print) throws Exception {
+    return known().shownAs(known().issueOf(print).orElseThrow());
+  }
+
+  private KnownIssues known() throws Exception {
+    return new KnownIssues(played.catalog.read(new ReadRecords("s", null, 0)).issues());
+  }
+}
