@@ -195,7 +195,7 @@ public record BatchDigest(
    * alone, as the gate of 2.1's client does.
    */
   public BatchDigest noticingMissingRuns() {
-    if (shortfall == null) {
+    if (shortfall == null || runs == 0) {
       return this;
     }
     int missing = Math.max(0, shortfall.expected() - shortfall.runs());

@@ -13,6 +13,7 @@ import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,9 @@ final class IssueLister {
     }
     var versions = new ArrayList<BatchFailures>();
     var joined = new ArrayList<BatchFailures>();
+    var lines = new HashMap<String, String>();
     for (BatchHead head : heads) {
+      lines.compute(head.row().name(), (_, _) -> head.row().declared().line());
       Failed failed = failures(head, suite);
       versions.addAll(failed.byVersion);
       joined.add(head.shortfall() == null ? failed.joined : failed.joined.cutShort());
@@ -106,7 +109,7 @@ final class IssueLister {
         known,
         all,
         QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks())), all),
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), lines), all),
         versions,
         heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
         joined.stream().mapToInt(batch -> batch.runs().unread()).sum());

@@ -3,8 +3,10 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One issue's fingerprints over the nights, as people are shown them. It decides nothing. */
@@ -38,18 +40,28 @@ final class IssueNights {
     return prints.stream().filter(nights.getLast()::has).toList();
   }
 
-  /** By the nights alone: "back", "ongoing" or "gone". */
-  String state() {
-    List<Boolean> had =
-        nights.stream()
-            .filter(night -> having.contains(night) || closing.contains(night))
-            .map(having::contains)
-            .toList();
-    if (!had.getLast()) {
-      return "gone";
+  /**
+   * By the nights alone: "back", "ongoing" or "gone". No other batch ends what a line has.
+   *
+   * @param lines by the names of the batches that have one, where those may differ
+   */
+  String state(Map<String, String> lines) {
+    List<NightCounts> telling =
+        nights.stream().filter(night -> having.contains(night) || closing.contains(night)).toList();
+    if (tonights().isEmpty()) {
+      return isGoneAfter(telling, lines) ? "gone" : "ongoing";
     }
-    boolean wasGone = had.size() > 1 && !had.get(had.size() - 2);
-    return wasGone && !tonights().isEmpty() ? "back" : "ongoing";
+    return isGoneAfter(telling.subList(0, telling.size() - 1), lines) ? "back" : "ongoing";
+  }
+
+  private boolean isGoneAfter(List<NightCounts> telling, Map<String, String> lines) {
+    var lastOfLine = new HashMap<String, NightCounts>();
+    telling.stream()
+        .filter(night -> lines.containsKey(night.batch()))
+        .forEach(night -> lastOfLine.put(lines.get(night.batch()), night));
+    return !telling.isEmpty()
+        && !having.contains(telling.getLast())
+        && lastOfLine.values().stream().noneMatch(having::contains);
   }
 
   /** Tonight, and the nights that asked any of its questions. */

@@ -122,19 +122,24 @@ final class NightComparison {
   }
 
   List<Issue> issues() {
-    return issues(marks());
+    return issues(marks(), Map.of());
   }
 
-  /** The alarming first and the muted last; otherwise by state, and then the commonest first. */
-  List<Issue> issues(Marks marks) {
+  /**
+   * The alarming first and the muted last; otherwise by state, and then the commonest first.
+   *
+   * @param lines by the names of the batches that have one, where those may differ
+   */
+  List<Issue> issues(Marks marks, Map<String, String> lines) {
     Map<String, List<Issue.Merged>> merged = known.merged();
     return issues.keySet().stream()
-        .map(id -> describe(id, marks, merged.getOrDefault(id, List.of())))
+        .map(id -> describe(id, marks, lines, merged.getOrDefault(id, List.of())))
         .sorted(MOST_URGENT_FIRST)
         .toList();
   }
 
-  private Issue describe(String id, Marks marks, List<Issue.Merged> merged) {
+  private Issue describe(
+      String id, Marks marks, Map<String, String> lines, List<Issue.Merged> merged) {
     IssueNights issue = issues.get(id);
     List<Fingerprint> now = issue.tonights();
     List<Issue.Night> counts = issue.counts();
@@ -142,7 +147,7 @@ final class NightComparison {
     boolean isNew = now.stream().anyMatch(marks.novel()::contains);
     return new Issue(
         id,
-        isNew ? "new" : now.stream().anyMatch(marks.back()::contains) ? "back" : issue.state(),
+        isNew ? "new" : now.stream().anyMatch(marks.back()::contains) ? "back" : issue.state(lines),
         now.stream().anyMatch(marks.escalating()::contains),
         now.stream().anyMatch(marks.alarming()::contains),
         known.mute(id).isPresent(),

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MuteIssue;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
@@ -218,6 +219,20 @@ class RegressionsTest {
     String batch = batch(Baseline.NONE, 40, 30);
     issues.rateOldMutes();
     assertThat(played.gate(batch, Baseline.NONE)).isOne();
+  }
+
+  @Test
+  void onlyItsOwnLineEndsAnIssueInTheList() throws Exception {
+    gate(MAIN, 6, 5);
+    for (Baseline other : List.of(PULL, RELEASE, Baseline.NONE)) {
+      gate(other, 6);
+      assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("ongoing");
+      gate(MAIN, 6, 5);
+      assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("ongoing");
+    }
+    gate(MAIN, 6);
+
+    assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("gone");
   }
 
   /** Records a night of main from the JSON that 3.0 wrote. All its failures are one issue. */
