@@ -1,23 +1,31 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.common.NameRule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Two batches against one suite. A <i>seed</i> is what pairs their runs: the values of some tags,
- * or else a run's name. It keeps each seed's text, and a few bits for each seed and question.
+ * or else a run's name. It keeps each run's name and each seed's text, and a few bits for each seed
+ * and question.
  */
 final class BatchComparison {
-  /** By question, and by seed how many runs have it. */
-  private record Side(Map<String, QuestionTally> tallies, Map<Integer, Integer> runs) {
+  /** By question; by seed how many runs have it; and the rows of the rejected runs. */
+  private record Side(
+      String batch,
+      Map<String, QuestionTally> tallies,
+      Map<Integer, Integer> runs,
+      List<VerdictRow> rejected) {
     int runsOf(int seed) {
       return runs.getOrDefault(seed, 0);
     }
@@ -26,9 +34,13 @@ final class BatchComparison {
   private final List<String> keys;
   private final int limit;
   private final Map<String, Integer> numbers = new LinkedHashMap<>();
+  private final Map<String, Set<String>> seedsByName = new HashMap<>();
   private final Side before;
   private final Side after;
   private final List<String> seeds;
+
+  /** Whether the later batch has a rejected run that may be of any seed. */
+  private final boolean hasStrayRejection;
 
   /** Pairs runs by the tags with these keys, and names so many seeds in each list. */
   BatchComparison(BatchVerdicts first, BatchVerdicts second, List<String> keys, int limit)
@@ -37,33 +49,67 @@ final class BatchComparison {
     this.limit = limit;
     before = read(first);
     after = read(second);
+    placeRejections(before);
+    hasStrayRejection = !placeRejections(after);
     seeds = List.copyOf(numbers.keySet());
   }
 
   private Side read(BatchVerdicts batch) throws IOException, InterruptedException {
-    var side = new Side(new LinkedHashMap<>(), new HashMap<>());
+    var side =
+        new Side(batch.batch().batch(), new LinkedHashMap<>(), new HashMap<>(), new ArrayList<>());
     batch.questions().forEach(it -> side.tallies.put(it.name(), new QuestionTally(it)));
-    VerdictPage.Heading first = batch.questions().getFirst();
     batch.read(
         row -> {
-          int seed =
-              numbers.computeIfAbsent(seedOf(row, batch.batch().batch()), _ -> numbers.size());
-          side.tallies.get(row.question().name()).add(seed, row);
-          if (row.question().equals(first)) {
-            side.runs.merge(seed, 1, Integer::sum);
+          if (row.isRejected()) {
+            side.rejected.add(row);
+          } else {
+            String name = nameOf(row, side);
+            String seed = seedOf(row).orElse(name);
+            seedsByName.computeIfAbsent(name, _ -> new HashSet<>()).add(seed);
+            count(row, seed, side);
           }
         });
     return side;
   }
 
-  private String seedOf(VerdictRow row, String batch) {
-    if (row.tags().keySet().containsAll(keys)) {
-      return keys.stream()
-          .map(key -> key + "=" + row.tags().get(key))
-          .collect(Collectors.joining(" "));
+  /** A rejection has no tags, so it gets its namesake's seed. Returns whether all are placed. */
+  private boolean placeRejections(Side side) {
+    boolean byName =
+        seedsByName.entrySet().stream().allMatch(it -> it.getValue().equals(Set.of(it.getKey())));
+    boolean allPlaced = true;
+    for (VerdictRow row : side.rejected) {
+      String name = nameOf(row, side);
+      Set<String> known = seedsByName.getOrDefault(name, Set.of());
+      count(row, known.size() == 1 ? known.iterator().next() : name, side);
+      allPlaced &= known.size() == 1 || byName && NameRule.isValid(name);
     }
-    String run = row.run();
-    return run.endsWith("@" + batch) ? run.substring(0, run.length() - batch.length() - 1) : run;
+    return allPlaced;
+  }
+
+  private void count(VerdictRow row, String seed, Side side) {
+    int number = numbers.computeIfAbsent(seed, _ -> numbers.size());
+    side.tallies.get(row.question().name()).add(number, row);
+    if (row.question().name().equals(side.tallies.keySet().iterator().next())) {
+      side.runs.merge(number, 1, Integer::sum);
+    }
+  }
+
+  private Optional<String> seedOf(VerdictRow row) {
+    return Optional.of(row.tags())
+        .filter(tags -> tags.keySet().containsAll(keys))
+        .map(
+            tags ->
+                keys.stream()
+                    .map(key -> key + "=" + tags.get(key))
+                    .collect(Collectors.joining(" ")));
+  }
+
+  /** As its sender called it. */
+  private static String nameOf(VerdictRow row, Side side) {
+    String run = row.isRejected() ? row.run().replaceFirst("\\+(again|twice)$", "") : row.run();
+    return run.endsWith("@" + side.batch)
+        ? run.substring(0, run.length() - side.batch.length() - 1)
+        : run;
   }
 
   List<String> lines() {
@@ -98,7 +144,8 @@ final class BatchComparison {
       return;
     }
     // With fewer runs of a seed, the one that failed may be the one that is missing.
-    IntPredicate fixed = seed -> now.passes(seed) && after.runsOf(seed) >= before.runsOf(seed);
+    IntPredicate fixed =
+        seed -> !hasStrayRejection && now.passes(seed) && after.runsOf(seed) >= before.runsOf(seed);
     IntPredicate stays = seed -> old.failing().get(seed) && now.failing().get(seed);
     add("broken", now, old::passes, lines);
     add("failing, with no clean pass before", now, stays.or(old::passes).negate(), lines);

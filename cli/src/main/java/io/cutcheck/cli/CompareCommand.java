@@ -5,8 +5,10 @@ import io.cutcheck.cluster.client.ClusterClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -49,8 +51,9 @@ final class CompareCommand extends ClientCommand {
     if (limit < 1) {
       throw new UsageError("cutcheck: --limit must be 1 or more");
     }
-    Map<String, String> old = versions(cluster, before);
-    Map<String, String> now = versions(cluster, after);
+    var further = new LinkedHashSet<String>();
+    Map<String, String> old = versions(cluster, before, further);
+    Map<String, String> now = versions(cluster, after, further);
     // A batch that was not asked the other's suite then shows its runs as undecided.
     old.forEach(now::putIfAbsent);
     now.forEach(old::putIfAbsent);
@@ -63,14 +66,25 @@ final class CompareCommand extends ClientCommand {
           BatchVerdicts.find(cluster, after, now.get(version.getKey())),
           out);
     }
+    for (String version : further) {
+      compare(
+          BatchVerdicts.find(cluster, before, version),
+          BatchVerdicts.find(cluster, after, version),
+          out);
+    }
   }
 
-  /** By each suite's bare name, the version that it stands for in the batch. */
-  private Map<String, String> versions(ClusterClient cluster, String batch)
+  /**
+   * By each suite's bare name, the version that it stands for in the batch. Any other is added to
+   * {@code further}.
+   */
+  private Map<String, String> versions(ClusterClient cluster, String batch, Set<String> further)
       throws IOException, InterruptedException {
     var versions = new LinkedHashMap<String, String>();
     for (String version : suite == null ? cluster.suitesOf(batch) : List.of(suite)) {
-      versions.putIfAbsent(SuiteVersion.bareName(version), version);
+      if (versions.putIfAbsent(SuiteVersion.bareName(version), version) != null) {
+        further.add(version);
+      }
     }
     return versions;
   }

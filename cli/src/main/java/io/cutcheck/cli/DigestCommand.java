@@ -55,7 +55,12 @@ final class DigestCommand extends ClientCommand {
     JsonNode about = client.describe();
     List<String> suites =
         suite == null
-            ? about.path("suites").valueStream().map(JsonNode::asText).toList()
+            ? about
+                .path("suites")
+                .valueStream()
+                .filter(it -> about.path("exploratory").valueStream().noneMatch(it::equals))
+                .map(JsonNode::asText)
+                .toList()
             : List.of(suite);
     if (suites.isEmpty()) {
       refuseUnchecked(about);

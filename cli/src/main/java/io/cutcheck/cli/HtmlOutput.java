@@ -40,6 +40,7 @@ record HtmlOutput(Path file, SavedPage attachment) implements ResultPrinter.Sink
 
   @Override
   public void end(ExitCode code) throws IOException {
+    attachment.addExit(code.number());
     Files.write(file, attachment.html().getBytes(UTF_8));
   }
 }

@@ -128,6 +128,6 @@ final class ResultOptions {
     if (junit != null) {
       sinks.add(new JUnitXmlOutput(junit, strict, (long) runs.size() * suite.questions().size()));
     }
-    return new ResultPrinter(sinks, strict, err, suite, runs);
+    return new ResultPrinter(sinks, strict, out, err, suite, runs);
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.Batch;
+import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.query.CommandTemplate;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
@@ -52,6 +53,7 @@ final class ResultPrinter implements Batch.Listener {
 
   private final List<Sink> sinks;
   private final boolean strict;
+  private final PrintWriter out;
   private final PrintWriter err;
   private final ProgressLine progress;
   private final RunLabels labels;
@@ -61,12 +63,19 @@ final class ResultPrinter implements Batch.Listener {
   private TagSource tags = (_, _) -> Map.of();
   private boolean judgesCoverage;
 
-  ResultPrinter(List<Sink> sinks, boolean strict, PrintWriter err, Suite suite, RunLabels labels) {
+  ResultPrinter(
+      List<Sink> sinks,
+      boolean strict,
+      PrintWriter out,
+      PrintWriter err,
+      Suite suite,
+      RunLabels labels) {
     int runs = labels.size();
     this.labels = labels;
     this.sinks = sinks;
     this.strict = strict;
     this.reproduce = suite.reproduce();
+    this.out = out;
     this.err = err;
     this.progress = new ProgressLine(err, runs, "run");
     this.coverage = new Coverage(suite, runs);
@@ -158,7 +167,10 @@ final class ResultPrinter implements Batch.Listener {
     ExitCode code = ExitCode.FAILED;
     try {
       judge.judge(exit).ifPresent(gate -> sinks.forEach(sink -> sink.addGate(gate)));
-      code = exit.code();
+      code = out.checkError() ? ExitCode.FAILED : exit.code();
+    } catch (ClusterException e) {
+      code = e.isRefusal() && !out.checkError() ? ExitCode.INVALID : ExitCode.FAILED;
+      throw e;
     } finally {
       for (Sink sink : sinks) {
         sink.end(code);

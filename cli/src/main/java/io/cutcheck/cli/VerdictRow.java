@@ -55,6 +55,10 @@ record VerdictRow(
         null);
   }
 
+  boolean isRejected() {
+    return "rejected".equals(status);
+  }
+
   static VerdictRow rejected(String run, VerdictPage.Heading question, String why) {
     return new VerdictRow(
         run, Map.of(), question, "rejected", Standing.UNDECIDED, null, false, why);

@@ -104,7 +104,8 @@ class AcrossNightsTest {
     SeededTeam bank = team("bank");
     bank.submit("1", "xxxxx. x");
     bank.submit("1", "       .");
-    assertThat(bank.submit("2", ".x! ?xx.").out()).contains("1 warning");
+    assertThat(bank.submit("2", ".x  ?xx.").out()).contains("1 warning");
+    bank.submit("2", "", broken(runOf(bank, "bank-1", 2)));
     Ran compared = bank.command("compare", "bank-1", "bank-2");
     assertThat(compared.exit()).as(compared.err()).isZero();
     assertThat(compared.out())
@@ -126,6 +127,47 @@ class AcrossNightsTest {
     assertThat(reworded.out())
         .contains("bank-3 is short", "the question has changed", "-> not asked")
         .doesNotContain("fixed");
+  }
+
+  @Test
+  void aRejectedRunKeepsItsSeedOrElseEverySeedFromBeingFixed() throws IOException {
+    SeededTeam cut = team("cut");
+    cut.submit("1", "xx");
+    cut.submit("2", "..", broken(runOf(cut, "cut-1", 0)));
+
+    assertThat(cut.command("compare", "cut-1", "cut-2").out()).contains("fixed (1): seed=1\n");
+    cut.submit("2", "!");
+    assertThat(cut.command("compare", "cut-1", "cut-2").out())
+        .contains("undecided or doubted (2)")
+        .doesNotContain("fixed");
+  }
+
+  @Test
+  void everyVersionThatABatchWasAskedIsCompared() throws IOException {
+    SeededTeam edit = team("edit");
+    Files.writeString(edit.team().suite(), "[y]\nquery = 'possibly any(p.y for p in procs)'");
+    edit.submit("1", "..");
+    edit.submit("2", ".x");
+    edit.command(
+        "recheck", "edit-*", "--suite", Files.writeString(edit.team().suite(), SUITE), "--wait");
+
+    assertThat(edit.command("compare", "edit-1", "edit-2").out())
+        .containsOnlyOnce("broken (1): seed=1");
+  }
+
+  private static String runOf(SeededTeam team, String batch, int seed) throws IOException {
+    return cells(rows(team.command("export", batch, "--json")), "x", "run", "tags").stream()
+        .filter(it -> it.contains("\"seed\":\"" + seed))
+        .findFirst()
+        .orElseThrow()
+        .split(" ")[0];
+  }
+
+  /** The run of that name, with logs that are rejected. */
+  private static Path broken(String run) throws IOException {
+    return Files.writeString(
+            folder.resolve(run).resolve("a.jsonl"), "{\"recv\":[\"never-sent\"]}\n")
+        .getParent();
   }
 
   private static SeededTeam team(String name) throws IOException {

@@ -1,12 +1,14 @@
 package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.testkit.Eventually;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +61,7 @@ class GateBrowserTest {
     team.submit("mon", "!");
     browser.awaitText(row("home-mon") + " .badge.invalid", "rejected");
     team.night("mon", "x");
-    browser.awaitText(row("home-mon") + " .badge.failed", "1 issue new or back");
+    browser.awaitText(row("home-mon") + " .badge.failed", "1 issue not excused");
 
     team.night("tue", "x.");
     browser.awaitText(row("home-tue"), "nothing new");
@@ -123,20 +125,31 @@ class GateBrowserTest {
     team("calm").command("submit", "--suite", calm, "--batch=asked-by-ops-mon", "--wait");
 
     open("");
-    browser.awaitText(row("asked-by-ops-mon"), "1 issue new or back");
+    browser.awaitText(row("asked-by-ops-mon"), "1 issue not excused");
   }
 
   @Test
-  void whatABatchWasAskedOnItsPageCountsAsInTheGate() throws IOException {
+  void whatABatchWasAskedOnItsPageCountsOnlyOnceItIsGated() throws IOException {
     Team team = team("probed");
     team.submit("mon", ".");
     open("batches/probed-mon");
     ask("possibly true");
     browser.awaitText(".note.gate.failed", "the gate exits with 1");
+    String asked = URLDecoder.decode(browser.address().replaceFirst(".*/", ""), UTF_8);
+    assertThat(team.command("digest", "probed-mon", "--fail-on-new").exit()).isZero();
+    open("");
+    browser.awaitText(row("probed-mon"), "passes");
+    assertThat(browser.texts(row("probed-mon") + " .badge.failed")).isEmpty();
+    open("batches/probed-mon");
+    browser.awaitText(".note.gate.passed", "the gate exits with 0");
+    browser.awaitText(".tabs", "asked-");
+
+    assertThat(team.command("digest", "probed-mon", "--fail-on-new", "--suite", asked).exit())
+        .isOne();
     assertThat(team.command("digest", "probed-mon", "--fail-on-new").exit()).isOne();
 
     open("");
-    browser.awaitText(row("probed-mon"), "1 issue new or back");
+    browser.awaitText(row("probed-mon"), "1 issue not excused");
     open("batches/probed-mon");
     browser.awaitText(".tabs [aria-current] .failed", "asked-");
   }
@@ -265,6 +278,52 @@ class GateBrowserTest {
     cutcheck("check", run, "--suite", team.suite(), "--html", file);
     browser.open(URI.create(file.toUri() + "#/batches/Results"));
     browser.awaitText(".tags", "commit=77d0");
+  }
+
+  @Test
+  void aSavedPageSaysThatItsGateWasNotReached() throws IOException {
+    Path file = folder.resolve("unreached.html");
+    Path junit = folder.resolve("unreached.xml");
+
+    assertThat(
+            team("unreached")
+                .night("mon", "..", "--since=gone", "--html", file, "--junit", junit)
+                .exit())
+        .isEqualTo(2);
+    browser.open(file.toUri());
+    browser.awaitText(".note.exit", "exited with 2");
+    assertThat(browser.texts("h2")).doesNotContain("No trouble");
+    assertThat(junit).content().contains("exit code 2");
+  }
+
+  @Test
+  void aSavedPageHasNoOtherNight() throws IOException {
+    Path file = folder.resolve("third.html");
+    team("third").night("mon", ".");
+    team("third").night("tue", "x", "--html", file);
+
+    browser.open(file.toUri());
+    browser.find("a[href='#/batches/third-mon']").click();
+    browser.awaitText("main", "not in this saved page");
+  }
+
+  @Test
+  void aBatchOfRejectionsIsOnlyInTheTrendsOfItsLine() throws IOException {
+    Team team = team("mixed");
+    Files.writeString(
+        folder.resolve("mixed.toml"), "[apart]\nquery = 'possibly any(p.x for p in procs)'\n");
+    team.submit("mon", "..", "--line=mixed");
+    team.submit("tue", "x.", "--line=mixed");
+    Path rejected = team("stranger").runs("!").getFirst();
+    team("stranger").submit("wed", "", rejected);
+    String card = ".trend:has([aria-label^='Failures of apart'])";
+
+    open("");
+    browser.awaitText(card + ".failed", "1 of 2 in mixed-tue");
+    team.submit("thu", "!!", "--line=mixed");
+    browser.awaitText(card + ".warned", "in mixed-thu");
+    open("runs/" + rejected.getFileName());
+    browser.awaitText("main", "of the batch stranger-wed was rejected");
   }
 
   @Test

@@ -209,6 +209,16 @@ class LinesTest {
     }
   }
 
+  @Test
+  void sinceWinsOverTheVariable() throws Exception {
+    Team team = team("outvoted", Role.WRITE);
+    team.night("mon", "..");
+
+    assertThat(withLineVariable(team.submitWords("pull", "xx", GATE, "--since=outvoted-mon")))
+        .isOne();
+    assertThat(team.night("tue", "xx").exit()).isOne();
+  }
+
   private static int withLineVariable(List<Object> words) throws Exception {
     var command =
         new ArrayList<>(

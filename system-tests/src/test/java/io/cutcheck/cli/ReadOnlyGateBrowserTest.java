@@ -33,7 +33,7 @@ class ReadOnlyGateBrowserTest {
           team(cluster, Role.READ)
               .command("digest", "pay-tue", "--fail-on-new", "--since=pay-release");
       assertThat(gate.exit()).isOne();
-      browser.awaitText(row, "1 issue new or back");
+      browser.awaitText(row, "1 issue not excused");
       browser.find(row + " a.name").click();
       browser.awaitText(
           ".note.gate.failed", "Against the batch pay-release, the gate exits with 1");

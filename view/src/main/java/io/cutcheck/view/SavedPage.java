@@ -79,6 +79,7 @@ public final class SavedPage {
   private String version = "suite";
   private Map<String, String> tags = Map.of();
   private JsonNode judged = JSON.createObjectNode();
+  private int exit;
 
   public SavedPage(Suite suite, Limits limits) {
     this.suite = suite;
@@ -100,6 +101,11 @@ public final class SavedPage {
   /** The page then shows what the gate has said of the whole batch, from that batch's digest. */
   public void addGate(JsonNode digest) {
     judged = digest;
+  }
+
+  /** The command's exit code. It may have failed for what no run shows, or before its gate. */
+  public void addExit(int code) {
+    exit = code;
   }
 
   /** Without its logs a run gets no diagrams. */
@@ -190,6 +196,7 @@ public final class SavedPage {
           .forEach(row -> ((ObjectNode) row).set("unreached", ofTheBatch.get("unreached")));
     }
     answers.set("digest", digest);
+    answers.put("exit", exit);
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
       if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {

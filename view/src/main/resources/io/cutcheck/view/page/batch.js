@@ -7,7 +7,7 @@ import { groupRow } from 'page/groups.js';
 import { HIDDEN, issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { coverage, peakSpread } from 'page/spread.js';
-import { gateNote, kindOfBatch, loadResults, shortNote, suiteTabs, worstOf } from 'page/standing.js';
+import { gateNote, kindOfBatch, loadResults, savedFailure, shortNote, suitesThatCount, suiteTabs, worstOf } from 'page/standing.js';
 import { bar, description, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
@@ -17,7 +17,7 @@ const MANY_NAMES = 500;
 function quietTitle(row, { runs, running, short }) {
   const checked = Object.values(row.counts).reduce((sum, count) => sum + count, 0);
   if (checked < runs) return checked ? 'No trouble in the runs that were checked' : 'Not checked';
-  return running || short ? 'No trouble so far' : 'No trouble';
+  return running || short || (savedFailure && saved.exit > 1) ? 'No trouble so far' : 'No trouble';
 }
 
 const runLink = (batch, ...segments) => segments[0] !== HIDDEN && inBatch(!saved && batch, link('runs', ...segments));
@@ -128,6 +128,7 @@ async function suitePanel(batch, suite, signal) {
 }
 
 export async function batchScreen({ show, signal }, batch, wanted) {
+  if (saved && batch !== saved.digest.batch) await load(path('v1', 'batches', batch));
   const [tabs, body] = [html('div'), html('div')];
   let [about, suite, last] = [{ runs: [] }, saved ? saved.digest.suite : wanted];
   let isOpen = false;
@@ -140,7 +141,7 @@ export async function batchScreen({ show, signal }, batch, wanted) {
     const results = all.length > 1 ? await loadResults(batch, own, signal) : [];
     const kinds = new Map(results.map((one, at) => [own[at], kindOfBatch(one)]));
     if (isOpen && !suite && all.length) return go(location.hash);
-    suite ??= worstOf(own, (name) => kinds.get(name));
+    suite ??= worstOf(suitesThatCount(about), (name) => kinds.get(name));
     if (last !== (last = JSON.stringify([all, [...kinds], !suite && about]))) {
       refresh(tabs, suiteTabs(all, suite, kinds, (name) => link('batches', batch, 'checks', name)));
       if (!suite) refresh(body, unchecked(batch, about));

@@ -30,5 +30,5 @@ export function groupRow(group, target, expand, suite) {
       smallest && html('a.chip.smallest', { href: target(smallest) },
         smallest, html('span.quiet', ` smallest, ${plural(group.fewest_events, 'event')}`)),
       runChips(group.runs.slice(smallest ? 1 : 0), linked),
-      hidden > 0 && (expand ? button(more, expand) : html('span.quiet', more))));
+      hidden > 0 && group.runs.length > 0 && (expand ? button(more, expand) : html('span.quiet', more))));
 }

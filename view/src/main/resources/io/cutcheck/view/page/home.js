@@ -1,7 +1,7 @@
 // The first screen: each batch's results, newest first; each query's trend; and a way to any run.
 import { load, poll } from 'page/api.js';
 import { errorNote, html, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
-import { gateBadge, loadResults, shortBadge } from 'page/standing.js';
+import { gateBadge, loadResults, shortBadge, suitesThatCount } from 'page/standing.js';
 import { badge, bar } from 'page/status.js';
 
 /** Counting a batch reads a record for each of its runs, so older ones are only listed. */
@@ -22,8 +22,8 @@ export const runFinder = () => html('input', {
 
 /** Of every suite, since any may have failed. */
 async function resultsOf(batch, signal) {
-  const { suites } = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
-  return loadResults(batch, suites, signal);
+  const about = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
+  return loadResults(batch, suitesThatCount(about), signal);
 }
 
 const resultsCell = (results, _, all) => {
@@ -64,10 +64,11 @@ const isCurrent = (counted, batch) => counted?.of === JSON.stringify(batch) && !
   && performance.now() - counted.at < LONGEST_KEPT_MILLIS
   && !counted.results.some(({ running, gate }) => running || gate.state === 'excused');
 
-/** A batch that lacks runs, and has none that was checked, may have been meant for any suite. */
-const trendPoints = (batches, counted) => batches.slice(0, MOST_COUNTED).reverse().flatMap(({ name, rejected, short }) => {
+/** A batch that lacks runs, and has none that was checked, may have been meant for any suite of its line. */
+const trendPoints = (batches, counted) => batches.slice(0, MOST_COUNTED).reverse().flatMap(({ name, line, rejected, short }) => {
   const { results } = counted.get(name);
-  return results.length || !(rejected || short) ? results : [{ batch: name, runs: rejected, short, queries: [] }];
+  const points = results.length || !(line && (rejected || short)) ? results : [{ batch: name, runs: rejected, short, queries: [] }];
+  return points.map((point) => ({ ...point, line }));
 });
 
 export async function homeScreen({ show, signal }) {

@@ -18,7 +18,7 @@ const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) =>
 export const HIDDEN = '(hidden)';
 const batchLink = (batch) => html('a', { href: batch !== HIDDEN && link('batches', batch) }, batch);
 const exampleLink = ({ run, suite, question, runs }, { nights }) => html('a.chip.example',
-  { href: run !== HIDDEN && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
+  { href: run !== HIDDEN && !(saved && runs === 0) && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
 
 const stateBadge = (issue) => badge(kindOf(issue),
   [issue.state, issue.escalating && 'escalating', issue.muted && (issue.alarming ? 'beyond its mute' : 'muted'),
@@ -64,11 +64,13 @@ export async function issuesScreen({ show, signal }, suite) {
   const body = html('div');
   let last;
   await poll(signal, async () => {
-    const { issues, ungrouped } = await load(path('v1', 'suites', suite, 'issues'), { signal });
+    const { issues, ungrouped, count } = await load(path('v1', 'suites', suite, 'issues'), { signal });
     if (last === (last = JSON.stringify([issues, ungrouped]))) return 15;
     refresh(body, html('div.heading', html('h1', `Issues of ${suite}`), html('span.quiet', tally(issues))),
+      count > issues.length && html('p.note.warned', `These are the ${number(issues.length)} most urgent of ${number(count)}. "cutcheck issues" lists all.`),
       ungrouped > 0 && html('p.note.warned', 'Some failures are not yet grouped.'),
-      html('h2', issues.length ? 'As of the latest batch' : ungrouped ? 'None so far' : 'No run has failed.'),
+      html('h2', issues.length ? 'As of the latest batch' : ungrouped ? 'None so far' : 'No failure has been found.'),
+      !issues.length && html('p.quiet', 'Runs that are rejected, cancelled or undecided are not counted here. Their batches show them.'),
       issues.map((issue) => issueCard(issue, suite)));
     return 15;
   });

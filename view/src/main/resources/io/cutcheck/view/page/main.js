@@ -7,6 +7,7 @@ import { homeScreen } from 'page/home.js';
 import { issueScreen, issuesScreen } from 'page/issues.js';
 import { listenForKeys } from 'page/keyboard.js';
 import { runScreen } from 'page/run.js';
+import { exitNote } from 'page/standing.js';
 import { verdictScreen } from 'page/verdict.js';
 
 let leaving;
@@ -45,7 +46,7 @@ async function route() {
     document.title = [...crumbs.map(([text]) => text).reverse(), 'cutcheck'].join(' · ');
     document.body.classList.remove('loading');
     refill(document.getElementById('crumbs'), crumbs.map(([text, href]) => html('a', { href }, text)));
-    refill(document.querySelector('main'), parts);
+    refill(document.querySelector('main'), exitNote(), parts);
     scrollTo(0, 0);
   };
   document.body.classList.add('loading');

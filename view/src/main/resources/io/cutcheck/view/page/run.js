@@ -6,6 +6,8 @@ import { html, inBatch, link, path, plural, refresh } from 'page/dom.js';
 import { suiteTabs, worstOf } from 'page/standing.js';
 import { description, severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
 
+const MOST_SEARCHED = 200;
+
 export const loadReport = (run, suite, signal) =>
   load(path('v1', 'runs', run, 'checks', suite), { key: `report/${run}`, signal });
 
@@ -41,8 +43,19 @@ function verdictCard(verdict, href) {
 const kindOfReport = ({ verdicts, warnings }) =>
   worstOf([...verdicts.map(kindOf), warnings?.length ? 'warned' : 'passed'], (kind) => kind);
 
+/** A run that was rejected is not stored, and only its batch knows of it. */
+async function explainMissing(error, run, signal) {
+  const { batches } = error.status === 404 ? await load(`/v1/batches?limit=${MOST_SEARCHED}`, { signal }) : { batches: [] };
+  for (const { name } of batches.filter(({ rejected }) => rejected > 0)) {
+    const { rejected } = await load(`${path('v1', 'batches', name)}?limit=${MOST_SEARCHED}`, { signal });
+    const found = rejected.find((one) => [run, `${run}@${name}`].includes(one.run));
+    if (found) throw new Error(`The run ${run} of the batch ${name} was rejected: ${found.problem.message}`);
+  }
+  throw error;
+}
+
 export async function runScreen({ show, signal, from }, run, wanted) {
-  const about = await aboutRun(run, from, signal);
+  const about = await aboutRun(run, from, signal).catch((error) => explainMissing(error, run, signal));
   const own = about.suites.length > 1 ? about.suites : [];
   const kinds = new Map();
   const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));

@@ -1,5 +1,5 @@
 // How a batch stands. The node's gate says that, and nothing here works it out again.
-import { load } from 'page/api.js';
+import { load, saved } from 'page/api.js';
 import { html, number, path, plural } from 'page/dom.js';
 import { badge, severity } from 'page/status.js';
 
@@ -10,6 +10,9 @@ export const kindOfBatch = ({ gate }) => KINDS[gate.state] ?? gate.state;
 
 export const worstOf = (all, kindOf) => all.toSorted((a, b) => severity(kindOf(a)) - severity(kindOf(b)))[0];
 
+/** What somebody has asked a batch on its page is no part of its standing. */
+export const suitesThatCount = ({ suites, exploratory = [] }) => suites.filter((suite) => !exploratory.includes(suite));
+
 export const loadResults = (batch, suites, signal) => Promise.all(suites.map((suite) =>
   load(path('v1', 'batches', batch, 'checks', suite, 'results'), { signal })));
 
@@ -19,7 +22,7 @@ const WORDS = {
 };
 
 export const gateBadge = (results) => badge(kindOfBatch(results),
-  results.gate.news ? `${plural(results.gate.news, 'issue')} new or back` : WORDS[results.gate.state]);
+  results.gate.news ? `${plural(results.gate.news, 'issue')} not excused` : WORDS[results.gate.state]);
 
 export const shortBadge = (lack) => lack && badge('incomplete',
   lack.deleted ? 'deleted' : lack.stopped ? 'stopped early' : `short: ${number(lack.runs)} of ${number(lack.expected)}`);
@@ -35,6 +38,17 @@ export function gateNote(digest) {
     `${against ?? 'With no line or base'}, the gate exits with ${gate.exit}: ${gate.message}.`,
     !against && gate.news > 0 && ' Only a mute excuses a failure here; submit with --line or --base to know what is old.');
 }
+
+const EXITS = {
+  1: 'something failed', 2: 'a run, a query or an option was refused, or --strict met a warning',
+  3: 'not everything was decided', 4: 'cutcheck or the cluster failed',
+};
+
+/** Whether the command that saved this page failed, and no gate on it says as much. */
+export const savedFailure = Boolean(saved?.exit) && saved.exit !== saved.digest.gate?.exit;
+
+export const exitNote = () => savedFailure && !(saved.exit === 1 && saved.digest.failed > 0 && !saved.digest.gate) && html('p.note.exit.failed',
+  `The command that saved this page exited with ${saved.exit}: ${EXITS[saved.exit]}. This is no pass.`);
 
 /** `kinds` has those of the suites that are known. */
 export const suiteTabs = (suites, current, kinds, target) =>

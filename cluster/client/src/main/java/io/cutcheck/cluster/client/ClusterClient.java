@@ -287,7 +287,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** The suite's {@code issues}, as of its latest batch. */
   public ObjectNode issues(String suite) throws IOException, InterruptedException {
-    return get(issuesPath(suite));
+    return get(issuesPath(suite) + "?limit=" + Integer.MAX_VALUE);
   }
 
   /** An issue's last good and first bad night, and its failing runs. */

@@ -20,9 +20,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** The module's entry point: what batches have, what they declare, and their nights. */
 public final class BatchService {
+  /** The page names a suite after a hash of its text, and calls its one question "query". */
+  private static final Pattern ASKED_ON_THE_PAGE = Pattern.compile("(.*\\.)?asked-[0-9a-z]{8,13}");
+
   /**
    * A batch at a glance. What it has not declared is null, and so is the shortfall of a whole one.
    *
@@ -45,6 +49,7 @@ public final class BatchService {
   /**
    * A batch with the names of its stored runs, and the warnings of their repeated uploads.
    *
+   * @param exploratory those of the suites that are no part of its standing
    * @param kept those of the runs that pins have kept of a deleted batch, and that do not count
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -52,6 +57,7 @@ public final class BatchService {
       String batch,
       String created,
       List<String> suites,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> exploratory,
       List<String> runs,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> kept,
       int expired,
@@ -127,7 +133,7 @@ public final class BatchService {
   }
 
   /** It names so many runs, and as many rejections. */
-  public Described describe(String batch, int limit) throws Unavailable {
+  public Described describe(String batch, int limit) throws Unavailable, InterruptedException {
     BatchHead head = reader.find(batch, null).head();
     var names = new ArrayList<String>();
     var warnings = new TreeMap<String, List<String>>();
@@ -149,6 +155,7 @@ public final class BatchService {
         batch,
         head.row().created(),
         head.versions().stream().map(BatchHead.Version::shown).toList(),
+        exploratory(head),
         names,
         names.stream().filter(rest.kept()::contains).toList(),
         rest.row().counts().expired(),
@@ -158,6 +165,25 @@ public final class BatchService {
         declared.base(),
         declared.runs().value(),
         head.shortfall());
+  }
+
+  /**
+   * What the page's "Ask the batch" has stored, unless it was gated or is all that the batch has.
+   */
+  private List<String> exploratory(BatchHead head) throws Unavailable, InterruptedException {
+    var found = new ArrayList<String>();
+    for (BatchHead.Version version : head.versions()) {
+      if (ASKED_ON_THE_PAGE.matcher(version.suite()).matches()
+          && suites.suite(version.exact()).questions().stream()
+              .allMatch(it -> "query".equals(it.name()))
+          && catalog
+              .readRecent(new ReadRecords(version.suite(), null, head.row().id()))
+              .gates()
+              .isEmpty()) {
+        found.add(version.shown());
+      }
+    }
+    return found.size() < head.versions().size() ? found : List.of();
   }
 
   /** It names so many runs for each query and status. */

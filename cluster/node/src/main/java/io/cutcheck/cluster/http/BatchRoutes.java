@@ -47,7 +47,7 @@ record BatchRoutes(BatchService batches) {
         call, Map.of("failed", batches.failed(call.name("batch"), call.name("suite"))));
   }
 
-  private void stop(HttpCall call) throws IOException {
+  private void stop(HttpCall call) throws IOException, InterruptedException {
     batches.stop(call.asSent(), call.name("batch"));
     GateRoutes.reply(call, batches.describe(call.name("batch"), 0));
   }
@@ -70,12 +70,12 @@ record BatchRoutes(BatchService batches) {
     }
   }
 
-  private void describe(HttpCall call) throws IOException {
+  private void describe(HttpCall call) throws IOException, InterruptedException {
     GateRoutes.reply(call, batches.describe(call.name("batch"), call.limit(Integer.MAX_VALUE)));
   }
 
   /** A misspelt field is refused, since the batch would then pass without what it meant to say. */
-  private void declare(HttpCall call) throws IOException {
+  private void declare(HttpCall call) throws IOException, InterruptedException {
     String batch = call.name("batch");
     JsonNode body = call.json(JsonNode.class, MOST_BYTES);
     if (body == null
