@@ -24,7 +24,7 @@ import java.util.function.Function;
  * @param shortfall null unless the batch is short
  * @param gate null until the batch is {@linkplain #judged judged}
  * @param tags the commonest tags of its runs, such as the commit
- * @param issues those that it has, and those that the batch before had; the most urgent first
+ * @param issues those that it has, and those that it has ended; the most urgent first
  * @param notices what is wrong with whole runs
  * @param some the first of the runs, whatever their verdicts
  */

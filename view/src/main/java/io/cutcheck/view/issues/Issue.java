@@ -2,7 +2,6 @@ package io.cutcheck.view.issues;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.net.URLEncoder;
 import java.util.List;
 
@@ -62,12 +61,6 @@ public record Issue(
         symptoms,
         nights,
         merged);
-  }
-
-  /** Whether the last night or the one before has it. */
-  @JsonIgnore
-  public boolean isRecent() {
-    return nights.reversed().stream().limit(2).anyMatch(night -> night.failed() > 0);
   }
 
   /**

@@ -134,6 +134,8 @@ final class BatchJudge {
     List<NightComparison> answers =
         Stream.concat(Stream.of(gate.answer()), others.stream()).toList();
     List<Issue> issues = issuesOf(answers);
+    NightComparison ending =
+        baseline.line() == null || nights.isEmpty() ? gate.answer() : gate.byLine();
     var judgement =
         new Judgement(
             BatchState.of(counts, shortfall.isPresent(), gate.hasUnexcused()),
@@ -149,7 +151,7 @@ final class BatchJudge {
             shortfall.orElse(null),
             since.or(() -> nights.reversed().stream().findFirst()).map(Night::batch).orElse(null),
             issues.stream()
-                .filter(issue -> issue.isRecent() || !"gone".equals(issue.state()))
+                .filter(issue -> ending.endsTonight(issue) || !"gone".equals(issue.state()))
                 .toList(),
             gate.answer()::shownIssueOf);
     return new DigestService.Judged(counted, used, known, gate, answers, digest);

@@ -46,12 +46,25 @@ final class IssueNights {
    * @param lines by the names of the batches that have one, where those may differ
    */
   String state(Map<String, String> lines) {
-    List<NightCounts> telling =
-        nights.stream().filter(night -> having.contains(night) || closing.contains(night)).toList();
+    List<NightCounts> telling = telling();
     if (tonights().isEmpty()) {
       return isGoneAfter(telling, lines) ? "gone" : "ongoing";
     }
     return isGoneAfter(telling.subList(0, telling.size() - 1), lines) ? "back" : "ongoing";
+  }
+
+  /** Whether tonight is the first to show that it is gone. */
+  boolean endsTonight() {
+    List<NightCounts> telling = telling();
+    return tonights().isEmpty()
+        && closing.contains(nights.getLast())
+        && having.contains(telling.get(telling.size() - 2));
+  }
+
+  private List<NightCounts> telling() {
+    return nights.stream()
+        .filter(night -> having.contains(night) || closing.contains(night))
+        .toList();
   }
 
   private boolean isGoneAfter(List<NightCounts> telling, Map<String, String> lines) {

@@ -121,6 +121,10 @@ final class NightComparison {
     return prints().stream().filter(wanted).collect(Collectors.toSet());
   }
 
+  boolean endsTonight(Issue issue) {
+    return issues.containsKey(issue.id()) && issues.get(issue.id()).endsTonight();
+  }
+
   List<Issue> issues() {
     return issues(marks(), Map.of());
   }

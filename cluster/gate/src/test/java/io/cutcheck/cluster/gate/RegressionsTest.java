@@ -13,6 +13,7 @@ import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
+import io.cutcheck.view.issues.Issue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,6 +234,19 @@ class RegressionsTest {
     gate(MAIN, 6);
 
     assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("gone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstWholeNightWithoutAnIssueSaysThatItIsGone(boolean hasSince) throws Exception {
+    var baseline = new Baseline("main", null, hasSince ? "b1" : null);
+    gate(MAIN, 10, 5);
+    played.add("short", 3, "nn").gate("short", baseline);
+    gate(baseline, 10);
+    gate(baseline, 10);
+
+    assertThat(played.digest("b2").issues()).extracting(Issue::state).containsExactly("gone");
+    assertThat(played.digest("b3").issues()).isEmpty();
   }
 
   /** Records a night of main from the JSON that 3.0 wrote. All its failures are one issue. */
