@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.cluster.CountAbsent;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
@@ -184,10 +185,24 @@ final class ClusterTerms {
 
   private Terms withFlags(Terms terms, String node, Flags flags) {
     return terms.withPromises(
-        Promises.revised(terms.copies(), node, flags.copies(), peers),
-        Promises.revised(terms.retentionMillis(), node, flags.retentionMillis(), peers),
+        Promises.revised(terms.copies(), node, flags.copies(), peers, _ -> 0),
         Promises.revised(
-            terms.passedRetentionMillis(), node, flags.passedRetentionMillis(), peers));
+            terms.retentionMillis(), node, flags.retentionMillis(), peers, this::absentWithin),
+        Promises.revised(
+            terms.passedRetentionMillis(),
+            node,
+            flags.passedRetentionMillis(),
+            peers,
+            this::absentWithin));
+  }
+
+  /** What a node acknowledged before that has had its time. If nobody can tell, they are many. */
+  private long absentWithin(long retentionMillis) {
+    try {
+      return catalog.readRecent(new CountAbsent(retentionMillis));
+    } catch (Unavailable _) {
+      return Long.MAX_VALUE;
+    }
   }
 
   private boolean awaitsAnotherKernel(Terms terms) {

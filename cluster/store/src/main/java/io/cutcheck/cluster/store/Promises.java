@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 
 /**
  * How the promises of one setting change with a node's flag. A promise binds while its nodes are
@@ -15,12 +16,19 @@ import java.util.TreeSet;
  */
 final class Promises {
   private static final int MOST_NAMED = 5;
+  private static final int MOST_WITHDRAWN = 1000;
   private static final Duration A_RESTART = Duration.ofMinutes(1);
 
   private Promises() {}
 
-  /** The promises once this node's flag has this value. */
-  static List<Promise> revised(List<Promise> promises, String node, long value, Peers peers) {
+  /**
+   * The promises once this node's flag has this value.
+   *
+   * @param absent for a higher value, how many absent nodes may have promised it. It counts where a
+   *     promise has had more nodes than it can name
+   */
+  static List<Promise> revised(
+      List<Promise> promises, String node, long value, Peers peers, LongUnaryOperator absent) {
     long former =
         promises.stream()
             .filter(p -> p.nodes().contains(node))
@@ -41,15 +49,21 @@ final class Promises {
           && (nodes.size() < MOST_NAMED || dropOneThatIsAway(nodes, peers))) {
         nodes.add(node);
       }
+      long away =
+          promise.value() > value
+                  && promise.nodes().size() + promise.withdrawn().size() >= MOST_NAMED
+              ? absent.applyAsLong(promise.value())
+              : 0;
       if (promise.value() <= value) {
         withdrawn.remove(node);
-      } else if (promise.value() <= former && withdrawn.size() <= MOST_NAMED) {
+      } else if (promise.value() <= former
+          && withdrawn.size() <= Math.clamp(away, MOST_NAMED, MOST_WITHDRAWN)) {
         withdrawn.add(node);
       }
       boolean outvoted =
           withdrawn.size() > nodes.size()
               && nodes.stream().noneMatch(it -> it.equals(node) || isAbout(it, peers));
-      if (!nodes.isEmpty() && !outvoted) {
+      if (!nodes.isEmpty() && !outvoted || away >= Math.max(1, withdrawn.size())) {
         revised.add(new Promise(promise.value(), List.copyOf(nodes), List.copyOf(withdrawn)));
       }
     }

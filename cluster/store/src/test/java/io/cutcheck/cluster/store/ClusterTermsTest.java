@@ -64,6 +64,32 @@ class ClusterTermsTest {
   }
 
   @Test
+  void threeNodesDoNotShortenItForFourThatAreOnlyDown() {
+    play(
+        Medium.BUCKET,
+        (cluster, stores, run) -> {
+          cluster.keepers().recordMembersOf(cluster.zooKeeper());
+          List<String> workers = List.of("n3", "n4", "n5", "n6");
+          for (String id : workers) {
+            start(cluster, stores, id, 3, LONG);
+          }
+          for (String id : workers) {
+            cluster.node(id).kill();
+          }
+          for (String id : List.of("n0", "n1", "n2")) {
+            start(cluster, stores, id, 3, SHORT);
+            cluster.clock().sleep(AMPLE);
+          }
+          assertThat(run.row().isPresent()).isTrue();
+
+          start(cluster, stores, "n3", 3, SHORT);
+          start(cluster, stores, "n4", 3, SHORT);
+          cluster.clock().sleep(AMPLE);
+          assertThat(run.row().isPresent()).isFalse();
+        });
+  }
+
+  @Test
   void aNodeThatIsAloneSaysSoBeforeItReadsARun() {
     play(
         Medium.DISKS,

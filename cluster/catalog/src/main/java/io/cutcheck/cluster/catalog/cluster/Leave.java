@@ -11,6 +11,7 @@ public record Leave(String node, long incarnation) implements Command<Void> {
     if (NodeRow.TABLE.get(tx, node).orElse(null) instanceof NodeRow row
         && row.incarnation() == incarnation) {
       NodeRow.TABLE.put(tx, row.down(), node);
+      CountAbsent.noteLeaving(tx, node);
       OrphanedJobs.note(tx, node);
     }
     return null;
