@@ -22,8 +22,12 @@ A log that neither sets, sends nor receives anything, and is under 64 KiB, can't
 
 ## Test
 
-`StrayLogsTest`, for a folder, a user's tar, a packed folder and a tar of runs.
+`StrayLogsTest`, for a folder, a user's tar, a packed folder and a tar of runs; `S3BucketTest`, for a bucket's folder.
 
 ## Cost
 
 Up to 64 KiB of each other file are read. Other files now count towards the 131,072 that a run may have.
+
+## Review
+
+An independent test found two faults in the first fix. An archive that was cut off before its first block still passed. And three harmless files were rejected: a zip that was written to a pipe, settings that begin with `init`, and a tar of `metrics.jsonl`. A damaged file now rejects the run, a line is judged whole, and names inside archives have no say either.

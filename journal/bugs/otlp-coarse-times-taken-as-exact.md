@@ -23,3 +23,7 @@ The clock's resolution came from most starts alone.
 ## Cost
 
 About one exact process in 100,000 gets a false doubt.
+
+## Review
+
+The first fix gave the whole process the coarsest tick. An independent test showed that one coarse span then put exactly timed, overlapping ones in turn. Now that tick only raises doubts, and only for points that may be rounded (`OtlpImporterTest.oneCoarseSpanLeavesTheExactOnesAlone`).

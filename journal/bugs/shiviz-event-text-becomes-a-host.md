@@ -23,3 +23,7 @@ A match that begins there, and whose clock does not count its host, gives way to
 ## Cost
 
 None.
+
+## Review
+
+An independent test got through with `term {"term":1}`, so the clock no longer matters. Between GoVector's events, `queue {}` is also a legal initial state; a host that no clock names is now a doubt.

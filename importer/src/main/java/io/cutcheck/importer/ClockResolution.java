@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The step of the coarsest clock that a process has used. One SDK may take starts, ends and span
- * events from different clocks, and a library may bring its own.
+ * The steps of the clocks that a process has used. One SDK may take starts, ends and span events
+ * from different clocks, and a library may bring its own.
  */
 final class ClockResolution {
   /** Microsecond and millisecond clocks, in nanoseconds. */
@@ -15,14 +15,24 @@ final class ClockResolution {
 
   private ClockResolution() {}
 
-  /** The coarsest unit in which most starts are whole, or more times than chance explains. */
-  static long of(List<OtlpSpan> spans, List<SpanPoint> points) {
+  /** The coarsest unit in which most starts are whole numbers. */
+  static long usual(List<OtlpSpan> spans) {
+    return Arrays.stream(COARSE_TICKS)
+        .filter(
+            tick -> 2 * spans.stream().filter(it -> it.start() % tick == 0).count() > spans.size())
+        .max()
+        .orElse(1);
+  }
+
+  /**
+   * The coarsest in which more times are whole than chance explains, if that is above the usual.
+   */
+  static long coarsest(List<SpanPoint> points, long usual) {
     long[] times = points.stream().mapToLong(point -> point.time).distinct().toArray();
-    long resolution = 1;
+    long resolution = usual;
     for (long tick : COARSE_TICKS) {
       long whole = Arrays.stream(times).filter(time -> time % tick == 0).count();
-      if (2 * spans.stream().filter(span -> span.start() % tick == 0).count() > spans.size()
-          || isBeyondChance(whole, (double) times.length * resolution / tick)) {
+      if (tick > resolution && isBeyondChance(whole, (double) times.length * resolution / tick)) {
         resolution = tick;
       }
     }

@@ -17,12 +17,14 @@ import java.util.stream.Stream;
 final class ProcessTimeline {
   private final String process;
   private final long tick;
+  private final long coarsestTick;
   private final SequencedSet<SpanPoint> unplaced = new LinkedHashSet<>();
   private final List<SpanPoint> ordered = new ArrayList<>();
 
-  ProcessTimeline(String process, long tick, List<SpanPoint> points) {
+  ProcessTimeline(String process, long tick, long coarsestTick, List<SpanPoint> points) {
     this.process = process;
     this.tick = tick;
+    this.coarsestTick = coarsestTick;
     points.stream()
         .sorted(
             comparingLong((SpanPoint point) -> point.time)
@@ -65,8 +67,8 @@ final class ProcessTimeline {
     return process;
   }
 
-  long tick() {
-    return tick;
+  long coarsestTick() {
+    return coarsestTick;
   }
 
   List<SpanPoint> points() {
@@ -76,7 +78,16 @@ final class ProcessTimeline {
   /** Whether neither the clock nor the structure proves that a point follows the one before it. */
   boolean isGuess(int index) {
     return index > 0
-        && ordered.get(index).time - ordered.get(index - 1).time < tick
+        && ordered.get(index).time - ordered.get(index - 1).time < tickOf(ordered.get(index - 1))
         && !ordered.get(index).certainlyAfter.contains(ordered.get(index - 1));
+  }
+
+  /** An end that was rounded down to before its start is reported as that start. */
+  private long tickOf(SpanPoint point) {
+    boolean rounded =
+        point.time % coarsestTick == 0
+            || point.span.start() % coarsestTick == 0
+            || point.span.duration() == 0;
+    return rounded ? coarsestTick : tick;
   }
 }

@@ -4,6 +4,7 @@ import io.cutcheck.importer.ShiVizParser.LogSection;
 import io.cutcheck.importer.VectorClockLog.ClockedEvent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -111,7 +112,23 @@ public final class ShiVizImporter {
                               + " lines")
                           .formatted(section.file(), text.getKey())));
     }
+    doubtUnnamedHosts(execution, doubts);
     return events.toRun(doubts, files.size() > 1);
+  }
+
+  private static void doubtUnnamedHosts(List<LogSection> execution, ImportDoubts doubts) {
+    var entries = execution.stream().flatMap(it -> it.events().stream()).toList();
+    Set<String> named = new HashSet<>();
+    entries.forEach(entry -> named.addAll(entry.clock().keySet()));
+    entries.stream()
+        .filter(entry -> !named.contains(entry.host()))
+        .findFirst()
+        .ifPresent(
+            entry ->
+                doubts.add(
+                    DoubtKind.SKIPPED_INPUT,
+                    "%s:%d: no clock names the host \"%.80s\", so this may be other output, and no process"
+                        .formatted(entry.file(), entry.line(), entry.host())));
   }
 
   private static void doubtUnread(LogSection section, ImportDoubts doubts) {

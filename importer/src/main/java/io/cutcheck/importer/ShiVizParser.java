@@ -179,8 +179,7 @@ final class ShiVizParser {
 
   /**
    * With the text above the clock, one such as {@code queue {}} matches as a host and its clock,
-   * from the end of the line before. It is a text if it does not count that host, and starts a
-   * match.
+   * from the end of the line before. It is a text if it starts a match.
    */
   private boolean findEvent(Matcher match) {
     if (!match.find()) {
@@ -190,11 +189,7 @@ final class ShiVizParser {
     boolean isText =
         nextLine > 0
             && match.start() > 0
-            && (text.charAt(match.start() - 1) != '\n' || nextLine == match.start() + 1)
-            && COUNT
-                .matcher(Objects.toString(pattern.group(match, "clock")))
-                .results()
-                .noneMatch(count -> count.group(1).equals(captured(match, "host")))
+            && text.charAt(match.start() - 1) != '\n'
             && pattern.matcher(text).region(nextLine, match.regionEnd()).lookingAt();
     return !isText || match.region(nextLine, match.regionEnd()).find();
   }

@@ -82,12 +82,12 @@ final class SpanConstraints {
     own.forEach(span -> split(span, points));
     pointsByTime.put(process, new TreeMap<>());
     points.forEach(point -> pointsByTime.get(process).put(point.time, point));
-    long tick = ClockResolution.of(own, points);
+    long tick = ClockResolution.usual(own);
     ticks.put(process, tick);
     own.forEach(span -> endBeforeParent(span, tick));
     groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
     groups(own, span -> Objects.toString(span.parent())).forEach(group -> takeTurns(group, tick));
-    return new ProcessTimeline(process, tick, points);
+    return new ProcessTimeline(process, tick, ClockResolution.coarsest(points, tick), points);
   }
 
   private void split(OtlpSpan span, List<SpanPoint> points) {

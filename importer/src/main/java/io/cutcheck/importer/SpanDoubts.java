@@ -90,7 +90,9 @@ final class SpanDoubts {
                   timeline.process(),
                   guesses.length,
                   points.size(),
-                  timeline.tick() == NANOS_PER_MILLI ? "1 ms" : timeline.tick() + " ns",
+                  timeline.coarsestTick() == NANOS_PER_MILLI
+                      ? "1 ms"
+                      : timeline.coarsestTick() + " ns",
                   guesses[0] + 1,
                   points.get(guesses[0]).label(),
                   points.get(guesses[0] - 1).label()));

@@ -50,7 +50,7 @@ final class SpanRun {
             Stream.concat(point.certainlyAfter.stream(), Stream.ofNullable(point.probableResponse))
                 .filter(cause -> !cause.process().equals(point.process()))
                 .forEach(cause -> run.link(writer.events.get(cause), event)));
-    long tick = timelines.stream().mapToLong(ProcessTimeline::tick).max().orElseThrow();
+    long tick = timelines.stream().mapToLong(ProcessTimeline::coarsestTick).max().orElseThrow();
     notes.add(
         "ts is in %s since 1970, and so is a skew%s"
             .formatted(

@@ -154,6 +154,21 @@ class OtlpImporterTest {
   }
 
   @Test
+  void oneCoarseSpanLeavesTheExactOnesAlone() throws Exception {
+    String spans =
+        String.join(
+            ",",
+            span("a", "", "1", 137, 5_400_211, ""),
+            span("b", "", "1", 5_000_313, 9_000_077, ""),
+            rounded("gc", "", "1", 100, 120));
+
+    ImportResult imported = read(export("web", spans));
+
+    assertThat(spanIds(imported, "web")).containsExactly("a", "b", "a", "b", "gc", "gc");
+    assertThat(imported.warnings()).isEmpty();
+  }
+
+  @Test
   void refusesWhatIsNoTrace() {
     assertThatThrownBy(() -> read("{}\n{")).hasMessageStartingWith("t.json:2: not JSON");
     assertThatThrownBy(() -> read("{\"data\":[]}")).hasMessageContaining("no spans");

@@ -204,6 +204,12 @@ class ShiVizFilesTest {
       assertThat(labels(imported)).containsExactly("enter leave queue {}");
       assertThat(trace(imported).processNames()).containsExactly("a", "b");
     }
+    assertThat(trace(read(EVENTS + "term {'term':1}\nb {'b':2}\n")).processNames())
+        .containsExactly("a", "b");
+    assertThat(read(A + "queue {}\nmore\n" + B).warnings())
+        .singleElement()
+        .asString()
+        .contains("no clock names the host");
   }
 
   @Test

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -35,7 +37,13 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     FOREIGN,
     /** Compressed, and damaged before it shows what it is. */
     DAMAGED,
-    NO_LOG
+    /** JSON that a log may have, but that does nothing, such as {@code {}}. Settings look alike. */
+    IDLE,
+    NO_LOG;
+
+    boolean mayHoldLogs() {
+      return this != IDLE && this != NO_LOG;
+    }
   }
 
   static final int HEAD_BYTES = 1 << 16;
@@ -63,8 +71,12 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       Pattern.compile(
           "7z\\xbc\\xaf|Rar!\\x1a|07070[127]\\p{XDigit}{70}|LZIP\\x01|\\x89LZO|\\x5d\\x00\\x00(?s:..)\\xff{8}|\\x1f\\x9d\\x90");
 
-  private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+  private static final Set<String> ACTIONS = Set.of("init", "set", "send", "recv", "recv_again");
+  private static final Set<String> REMARKS = Set.of("end", "seq", "label", "ts", "meta");
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
 
   /** A failure to read counts as damage. Closing the result closes the file. */
   static FileContent of(InputStream file) {
@@ -91,7 +103,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     byte[] start = head.toByteArray();
     Kind kind = kindOf(start);
     return new FileContent(
-        damaged && kind == Kind.NO_LOG && start.length < TAR_HEADER_BYTES ? Kind.DAMAGED : kind,
+        damaged && !kind.mayHoldLogs() && start.length < TAR_HEADER_BYTES ? Kind.DAMAGED : kind,
         new SequenceInputStream(new ByteArrayInputStream(start), plain));
   }
 
@@ -114,7 +126,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     if (FOREIGN_MAGIC.matcher(new String(start, ISO_8859_1)).lookingAt()) {
       return Kind.FOREIGN;
     }
-    return isLog(start) ? Kind.LOG : Kind.NO_LOG;
+    return kindOfText(start);
   }
 
   private static boolean isArchive(byte[] start) {
@@ -125,35 +137,39 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     }
   }
 
-  /** Whether it sets, sends or receives something before it has anything that no log has. */
-  private static boolean isLog(byte[] start) {
+  /** A log if a line sets, sends or receives something, before any has what no log has. */
+  private static Kind kindOfText(byte[] start) {
     int lines = 0;
+    boolean acts = false;
     try (JsonParser json = JSON.createParser(start)) {
       JsonToken first = json.nextToken();
-      for (JsonToken next = first == JsonToken.START_ARRAY ? json.nextToken() : first;
-          next == JsonToken.START_OBJECT;
-          next = json.nextToken()) {
+      JsonToken next = first == JsonToken.START_ARRAY ? json.nextToken() : first;
+      while (next == JsonToken.START_OBJECT && !acts) {
         while (json.nextFieldName() instanceof String key) {
-          JsonToken value = json.nextToken();
-          switch (key) {
-            case "init", "set" -> {
-              return value == JsonToken.START_OBJECT;
-            }
-            case "send", "recv", "recv_again" -> {
-              return value == JsonToken.START_ARRAY;
-            }
-            case "end", "seq", "label", "ts", "meta" -> json.skipChildren();
-            default -> {
-              return false;
-            }
+          boolean isAction = ACTIONS.contains(key);
+          acts |= isAction;
+          json.nextToken();
+          if (!(isAction || REMARKS.contains(key)) || !fits(key, JSON.readTree(json))) {
+            return Kind.NO_LOG;
           }
         }
         lines++;
+        next = json.nextToken();
       }
     } catch (IOException _) {
-      return goesOnLikeALog(start, lines);
+      return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.NO_LOG;
     }
-    return goesOnLikeALog(start, lines);
+    return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.IDLE;
+  }
+
+  private static boolean fits(String key, JsonNode value) {
+    return switch (key) {
+      case "init", "set" -> value.isObject();
+      case "send" -> value.isArray() && value.valueStream().allMatch(JsonNode::isObject);
+      case "recv", "recv_again" ->
+          value.isArray() && value.valueStream().allMatch(JsonNode::isTextual);
+      default -> true;
+    };
   }
 
   private static boolean goesOnLikeALog(byte[] start, int lines) {

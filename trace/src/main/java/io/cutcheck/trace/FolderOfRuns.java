@@ -66,7 +66,7 @@ public final class FolderOfRuns {
       return true;
     }
     try (FileContent content = FileContent.of(file.open())) {
-      return content.kind() != FileContent.Kind.NO_LOG;
+      return content.kind().mayHoldLogs();
     } catch (IOException _) {
       return true;
     }

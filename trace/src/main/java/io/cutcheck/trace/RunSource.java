@@ -68,7 +68,7 @@ public final class RunSource {
   /** Whether a file with any other path can, as it begins. Reads little of it, and closes it. */
   public static boolean mayHoldLogs(InputStream file) throws IOException {
     try (FileContent content = FileContent.of(file)) {
-      return content.kind() != FileContent.Kind.NO_LOG;
+      return content.kind().mayHoldLogs();
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.Map;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveInputStream;
 import org.apache.commons.compress.archivers.ArchiveStreamFactory;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -95,19 +97,19 @@ final class StrayLogs {
       return switch (content.kind()) {
         case LOG -> !isCopy(namesakeOf(name), plain);
         case ARCHIVE -> depth == MOST_NESTED_ARCHIVES || hasOtherLogs(plain, depth + 1);
-        case FOREIGN -> true;
-        case DAMAGED, NO_LOG -> false;
+        case FOREIGN, DAMAGED -> true;
+        case IDLE -> Compression.of(name) != null && !isCopy(namesakeOf(name), plain);
+        case NO_LOG -> false;
       };
     }
   }
 
   private boolean hasOtherLogs(Metered archive, int depth) throws IOException {
-    try (ArchiveInputStream<?> entries =
-        ArchiveStreamFactory.DEFAULT.createArchiveInputStream(new BufferedInputStream(archive))) {
+    try (ArchiveInputStream<?> entries = entriesOf(archive)) {
       while (archive.nextOf(entries) instanceof ArchiveEntry entry) {
         String name = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
         var content = new Metered(entries);
-        if (isOtherLog(name, CloseShieldInputStream.wrap(content), depth)) {
+        if (holdsOtherLogs(name, CloseShieldInputStream.wrap(content), depth)) {
           return true;
         }
         IOUtils.consume(content);
@@ -116,14 +118,11 @@ final class StrayLogs {
     }
   }
 
-  private boolean isOtherLog(String name, InputStream entry, int depth) throws IOException {
-    Compression kind = Compression.of(name);
-    if (kind == null || name.startsWith(AppleDouble.PREFIX)) {
-      return holdsOtherLogs(name, entry, depth);
-    }
-    try (FileContent log = FileContent.of(entry)) {
-      return !isCopy(logsByProcess.get(kind.processOf(name)), new Metered(log.plain()));
-    }
+  private static ArchiveInputStream<?> entriesOf(InputStream archive) throws IOException {
+    var plain = new BufferedInputStream(archive);
+    return ArchiveStreamFactory.detect(plain).equals(ArchiveStreamFactory.ZIP)
+        ? new ZipArchiveInputStream(plain, "UTF-8", true, true)
+        : new TarArchiveInputStream(plain, "UTF-8");
   }
 
   private static boolean isCopy(Archive.Entry log, InputStream plain) throws IOException {

@@ -50,7 +50,8 @@ class StrayLogsTest {
         arguments("b.bin", compressed("zstd", host)),
         arguments("b.tbz", compressed("bzip2", tar(Map.of("inner", host)))),
         arguments("b.zip", zip("logs/b.log", LOG)),
-        arguments("seed-2.tar", tar(Map.of("a.jsonl", bytes("{}")))),
+        arguments("seed-2.tar", tar(Map.of("a.jsonl", bytes("{\"set\":{}}")))),
+        arguments("cut.zst", Arrays.copyOf(compressed("zstd", host), 40)),
         arguments("cut.tar", Arrays.copyOf(tar(Map.of("core", new byte[9000])), 2000)),
         arguments("b.7z", "7z\u00bc\u00af\u0027\u001c".getBytes(ISO_8859_1)));
   }
@@ -64,7 +65,9 @@ class StrayLogsTest {
         arguments("options.json", bytes("{\"init\":true}")),
         arguments("core", new byte[100_000]),
         arguments("out.gz", compressed("gz", bytes("started\n"))),
-        arguments("killed.gz", Arrays.copyOf(compressed("gz", bytes("started\n")), 10)),
+        arguments("seeded.json", bytes("{\"init\":{\"nodes\":3},\"seed\":4}")),
+        arguments("stats.json", bytes("{\"send\":[12,40],\"recv\":[11,40]}")),
+        arguments("metrics.tar", tar(Map.of("metrics.jsonl", bytes("{\"cpu\":0.5}")))),
         arguments("cores.tar.xz", compressed("xz", tar(Map.of("core", new byte[1 << 20])))),
         arguments("app.jar", zip("Main.class", new byte[99])),
         arguments("a.json", LOG),

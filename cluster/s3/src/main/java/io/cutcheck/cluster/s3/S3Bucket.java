@@ -30,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
@@ -415,17 +414,15 @@ public final class S3Bucket implements Bucket {
   }
 
   /**
-   * The paths of the wanted objects in this folder, at any depth, as they are listed. It stops soon
-   * after so many.
+   * The paths of the objects in this folder, at any depth, as they are listed. It stops soon after
+   * so many.
    */
-  SortedMap<String, Listed> paths(Predicate<String> wanted, int most) throws IOException {
+  SortedMap<String, Listed> paths(int most) throws IOException {
     var paths = new TreeMap<String, Listed>();
     readPages(
         listing("").build(),
         page -> {
-          page.contents().stream()
-              .filter(object -> wanted.test(relative(object.key())))
-              .forEach(object -> paths.put(relative(object.key()), new Listed(object)));
+          page.contents().forEach(object -> paths.put(relative(object.key()), new Listed(object)));
           return paths.size() < most;
         });
     return paths;

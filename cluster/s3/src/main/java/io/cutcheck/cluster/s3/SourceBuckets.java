@@ -11,6 +11,7 @@ import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -28,6 +29,9 @@ import java.util.stream.Gatherers;
 public final class SourceBuckets {
   private static final int MOST_ENTRIES = 100_000;
   private static final int DOWNLOADS_AT_ONCE = 16;
+
+  /** Enough for the first block of any compressor. */
+  private static final int TELLING_BYTES = 1 << 20;
 
   /** The operator has not allowed that place. */
   public static final class NotAllowed extends IOException {
@@ -91,7 +95,7 @@ public final class SourceBuckets {
   private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
       throws IOException, RejectedRun {
     S3Bucket bucket = service.orElseThrow().open(run);
-    Map<String, S3Bucket.Listed> paths = bucket.paths(RunSource::matters, MOST_ENTRIES + 1);
+    Map<String, S3Bucket.Listed> paths = bucket.paths(MOST_ENTRIES + 1);
     if (paths.size() > MOST_ENTRIES) {
       String message = "more than " + MOST_ENTRIES + " files";
       throw new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
@@ -102,7 +106,7 @@ public final class SourceBuckets {
     var files = new ConcurrentHashMap<String, HashedFile>();
     try {
       downloadAll(bucket, paths, files, mostBytes);
-      requireSame(bucket, paths, bucket.paths(RunSource::matters, MOST_ENTRIES + 1));
+      requireSame(bucket, paths, bucket.paths(MOST_ENTRIES + 1));
       ReceivedUpload tar =
           ScratchFile.readAll(
               files,
@@ -127,9 +131,12 @@ public final class SourceBuckets {
       long mostBytes)
       throws IOException {
     var bytesLeft = new AtomicLong(mostBytes);
-    Function<String, HashedFile> download =
+    Function<String, Boolean> download =
         name -> {
           try {
+            if (!bearsOnTheRun(bucket, name, listed.get(name))) {
+              return false;
+            }
             HashedFile log =
                 bucket
                     .getChecked(name, listed.get(name), in -> scratch.spool(in, bytesLeft.get()))
@@ -139,7 +146,7 @@ public final class SourceBuckets {
                                 bucket.location() + "/" + name + " has just been removed"));
             files.put(name, log);
             bytesLeft.addAndGet(-log.blob().bytes());
-            return log;
+            return true;
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -151,6 +158,18 @@ public final class SourceBuckets {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  private static boolean bearsOnTheRun(S3Bucket bucket, String name, S3Bucket.Listed listed)
+      throws IOException {
+    if (RunSource.matters(name)) {
+      return true;
+    }
+    if (("/" + name).endsWith("/") || Long.valueOf(0).equals(listed.bytes())) {
+      return false;
+    }
+    Optional<byte[]> start = bucket.get(name, 0, TELLING_BYTES, in -> in.readNBytes(TELLING_BYTES));
+    return start.isEmpty() || RunSource.mayHoldLogs(new ByteArrayInputStream(start.get()));
   }
 
   /** A listing has no checksum, and one that lacks a log or a run could hide a failure. */

@@ -120,6 +120,20 @@ class S3BucketTest {
   }
 
   @Test
+  void ofItsOtherFilesOnlyThoseThatMayHoldLogsAreFetched() throws Exception {
+    Path run = Files.createDirectories(server.folder().resolve("logs/night/mixed"));
+    Files.writeString(run.resolve("a.jsonl"), "{}\n");
+    Files.writeString(run.resolve("b.json"), "{\"set\":{\"x\":1}}\n");
+    Files.write(run.resolve("core"), new byte[3 << 20]);
+
+    try (ReceivedUpload tar =
+        sources().fetch(S3Location.parse("s3://logs/night/mixed"), 1 << 20).orElseThrow()) {
+      assertThatThrownBy(() -> tar.read(file -> Traces.read(RunSource.of(file))))
+          .hasMessageContainingAll("b.json", "would be left out");
+    }
+  }
+
+  @Test
   void onlyTheAllowedFolderCanBeFetchedOrListed() throws Exception {
     assertThat(sources().fetch(S3Location.parse("s3://logs/night/absent"), 100)).isEmpty();
     for (String other : List.of("s3://logs/nightly/run", "s3://logs", "s3://store/night/run")) {
