@@ -31,3 +31,6 @@ Up to 64 KiB of each other file are read. Other files now count towards the 131,
 ## Review
 
 An independent test found two faults in the first fix. An archive that was cut off before its first block still passed. And three harmless files were rejected: a zip that was written to a pipe, settings that begin with `init`, and a tar of `metrics.jsonl`. A damaged file now rejects the run, a line is judged whole, and names inside archives have no say either.
+A file that is named as an archive and is none counts as damaged.
+
+It also showed that `verify` refused 3.0's true verdicts of such a run. They are now confirmed as before, beside the finding that they may be about a part of it (`VerifyCommandTest`). A client of 3.0 still leaves such files out when it packs a folder, which no node can see.

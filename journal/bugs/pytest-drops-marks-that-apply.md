@@ -14,7 +14,7 @@ The plug-in went by the item's marks, and not by the functions'.
 
 ## Fix
 
-It reads those of the method, of what runs before and after it, and of its fixtures.
+It reads those of the method, of what runs before and after it, and of its fixtures. A review added `setup_class` and `setup_module`.
 
 ## Test
 

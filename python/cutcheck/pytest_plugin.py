@@ -72,9 +72,9 @@ def _markers_around(item, request):
     """Those of what runs before or after the test, which pytest itself ignores."""
     if request is None:
         return
-    for name in "setup_method", "teardown_method", "setUp", "tearDown":
+    for name in "setup_method", "teardown_method", "setup_class", "teardown_class", "setUp", "tearDown", "setUpClass", "tearDownClass":
         yield from _method_markers(item, name)
-    for name in () if item.cls else ("setup_function", "teardown_function"):
+    for name in "setup_module", "teardown_module", *(() if item.cls else ("setup_function", "teardown_function")):
         yield from _markers_of(getattr(item.module, name, None))
     for fixture in request._fixture_defs.values():
         yield from _markers_of(fixture.func)

@@ -251,6 +251,12 @@ def test_marks_around_a_test_are_checked_and_hide_no_other(pytester):
             def setup_method(self):
                 pass
 
+        class TestSetUpClass(Logs):
+            @classmethod
+            @failing
+            def setup_class(cls):
+                pass
+
         class TestFixture(Logs):
             @pytest.fixture(autouse=True)
             @failing
@@ -259,5 +265,5 @@ def test_marks_around_a_test_are_checked_and_hide_no_other(pytester):
         """
     )
     result = pytester.runpytest()
-    result.assert_outcomes(failed=3)
-    result.stdout.fnmatch_lines(["*held, expected never_held*"] * 3)
+    result.assert_outcomes(failed=4)
+    result.stdout.fnmatch_lines(["*held, expected never_held*"] * 4)

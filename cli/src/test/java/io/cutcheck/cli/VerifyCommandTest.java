@@ -74,6 +74,16 @@ class VerifyCommandTest {
   }
 
   @Test
+  void anOlderReportOfARunWithAnUnreadLogIsNeitherRefusedNorConfirmed() throws IOException {
+    Path run = generate("run");
+    String report = report(run, "--proofs");
+    Files.copy(run.resolve("n0.jsonl"), run.resolve("other.json"));
+
+    assertThat(verify(run, report).exit()).isOne();
+    assertThat(verify(run, ofAnOlderEngine(report), "--strict").exit()).isGreaterThan(1);
+  }
+
+  @Test
   void certifiedVerdictsSaySo() {
     Path run = generate("run");
     assertThat(report(run).split("\"certified\":\"confirmed in full\"")).hasSize(33);

@@ -16,7 +16,7 @@ final class TerminalText {
   /** Colours, with the escape as syslog, JSON, a string's literal or {@code cat -v} spells it. */
   private static final Pattern SPELT_OUT =
       Pattern.compile(
-          "(#033|\\^\\[|\u241b|\\\\(033|x1[bB]|u001[bB]|u\\{1b}|e))(\\[[0-9;:]*+[mK](#017)?|\\(B)");
+          "(#033|\\^\\[|\u241b|\\\\(033|x1[bB]|u001[bB]|u\\{1b}|e(?=\\[\\d)))(\\[[0-9;:]*+[mK](#017)?|\\(B)");
 
   private TerminalText() {}
 

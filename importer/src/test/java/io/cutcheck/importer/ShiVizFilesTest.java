@@ -45,7 +45,7 @@ class ShiVizFilesTest {
             + "a {'a':1} \033[1menter\nb {'b':1} \033[1mleave\n",
         "17 a {'a':1}\nenter\n18 b {'b':1}\nleave\n",
         "a {'a':1}\n#033[32menter#033[0m\nb {'b':1}\n^[[1;31mleave^[(B^[[m\n",
-        "a {'a':1}\n\\x1b[32menter\\033[0m\nb {'b':1}\n\\e[1mleave\\e[K\n",
+        "a {'a':1}\n\\x1b[32menter\\033[0m\nb {'b':1}\n\\e[1mleave\\e[0m\n",
         MARK + A + MARK + B,
         "a {'a':1} \renter\rb {'b':1}\rleave\r",
         "16 " + MARK + "17 " + A + "18 " + MARK + "19 " + B,

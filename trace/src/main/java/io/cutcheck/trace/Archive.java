@@ -67,7 +67,9 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
   static Archive of(List<Entry> files, Closeable tar) {
     return new Archive(
         files.stream().filter(file -> matters(file.path)).toList(),
-        files.stream().filter(file -> file.size > 0 && !matters(file.path)).toList(),
+        files.stream()
+            .filter(file -> !matters(file.path) && !isBlank(file.path, file.size))
+            .toList(),
         tar);
   }
 
@@ -165,6 +167,11 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
         || name.contains(".ndjson")
         || name.contains(".ldjson")
         || (name + ".").startsWith(Manifest.FILE + ".");
+  }
+
+  /** Whether it is empty, and was not meant to be an archive. */
+  static boolean isBlank(String path, long size) {
+    return size == 0 && !StrayLogs.isNamedAsAnArchive(path);
   }
 
   static void requireFew(List<Entry> entries) throws RejectedRun {

@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.MemoryLimitException;
@@ -120,13 +121,20 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   }
 
   private static Kind kindOf(byte[] start) {
-    if (isArchive(start)) {
+    if (isArchive(start) || isEmptyTar(start)) {
       return Kind.ARCHIVE;
     }
     if (FOREIGN_MAGIC.matcher(new String(start, ISO_8859_1)).lookingAt()) {
       return Kind.FOREIGN;
     }
     return kindOfText(start);
+  }
+
+  private static boolean isEmptyTar(byte[] all) {
+    return all.length > 0
+        && all.length < HEAD_BYTES
+        && all.length % TAR_HEADER_BYTES == 0
+        && Arrays.equals(all, new byte[all.length]);
   }
 
   private static boolean isArchive(byte[] start) {

@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveInputStream;
-import org.apache.commons.compress.archivers.ArchiveStreamFactory;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.io.IOUtils;
@@ -22,6 +22,8 @@ import org.apache.commons.io.input.ProxyInputStream;
  * them would be about a part of the run. A copy of a log that the run has is no such file.
  */
 final class StrayLogs {
+  private static final Pattern ARCHIVE_NAME =
+      Pattern.compile("(?i)\\.(tar(\\.(gz|zst|xz|bz2|lz4|br))?|tgz|tzst|txz|tbz2?|zip|7z|rar)$");
   private static final int MOST_NESTED_ARCHIVES = 4;
   private static final long FREE_BYTES = 1 << 30;
   private static final int MOST_EXPANSION = 100;
@@ -57,6 +59,11 @@ final class StrayLogs {
       throw diskFailure.getCause();
     }
     return paths;
+  }
+
+  /** If it is none by its content, it has lost what it held. */
+  static boolean isNamedAsAnArchive(String name) {
+    return ARCHIVE_NAME.matcher(name).find();
   }
 
   private boolean isStray(Archive.Entry file) {
@@ -98,8 +105,10 @@ final class StrayLogs {
         case LOG -> !isCopy(namesakeOf(name), plain);
         case ARCHIVE -> depth == MOST_NESTED_ARCHIVES || hasOtherLogs(plain, depth + 1);
         case FOREIGN, DAMAGED -> true;
-        case IDLE -> Compression.of(name) != null && !isCopy(namesakeOf(name), plain);
-        case NO_LOG -> false;
+        case IDLE ->
+            isNamedAsAnArchive(name)
+                || Compression.of(name) != null && !isCopy(namesakeOf(name), plain);
+        case NO_LOG -> isNamedAsAnArchive(name);
       };
     }
   }
@@ -120,7 +129,10 @@ final class StrayLogs {
 
   private static ArchiveInputStream<?> entriesOf(InputStream archive) throws IOException {
     var plain = new BufferedInputStream(archive);
-    return ArchiveStreamFactory.detect(plain).equals(ArchiveStreamFactory.ZIP)
+    plain.mark(Integer.BYTES);
+    byte[] magic = plain.readNBytes(Integer.BYTES);
+    plain.reset();
+    return ZipArchiveInputStream.matches(magic, magic.length)
         ? new ZipArchiveInputStream(plain, "UTF-8", true, true)
         : new TarArchiveInputStream(plain, "UTF-8");
   }

@@ -175,7 +175,8 @@ final class TarArchive {
     skip(size);
     String path = normalise(header.getName());
     noteFolderLikeALog(header.isDirectory() ? path + "/" : path);
-    if (header.isDirectory() || size == 0 && !header.isLink() && !Archive.matters(path)) {
+    if (header.isDirectory()
+        || Archive.isBlank(path, size) && !header.isLink() && !Archive.matters(path)) {
       return;
     }
     if (path.length() > MOST_PATH_CHARS) {

@@ -63,10 +63,11 @@ class FolderOfRunsTest {
         Files.createDirectories(night.resolve(".old/a")).resolve("run4"));
     Files.writeString(Files.createDirectory(night.resolve(".git")).resolve("HEAD"), "x");
     Files.writeString(night.resolve(".run5.tgz"), "x");
+    Files.writeString(Files.createDirectories(night.resolve(".zipped/a")).resolve("run6.zip"), "x");
 
     assertThat(FolderOfRuns.everyRunIn(night))
         .map(run -> run.getFileName().toString())
-        .containsExactly(".failed", ".old", ".run5.tgz");
+        .containsExactly(".failed", ".old", ".run5.tgz", ".zipped");
   }
 
   @ParameterizedTest

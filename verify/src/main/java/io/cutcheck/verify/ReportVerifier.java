@@ -80,7 +80,14 @@ public record ReportVerifier(
       return;
     }
     try {
-      Trace trace = Traces.read(RunSource.of(logs), HIGHEST_LIMITS);
+      RunSource source = RunSource.of(logs);
+      boolean mayBeStored =
+          result instanceof Report it
+              && !(it.engine().equals(Report.ENGINE) && it.warnings().isEmpty());
+      Trace trace = Traces.read(mayBeStored ? source.asAccepted() : source, HIGHEST_LIMITS);
+      if (mayBeStored) {
+        tellOfUnreadLogs(source, findings);
+      }
       LogAudit.confirm(trace, logs);
       switch (result) {
         case Report report -> verify(report, trace, findings);
@@ -94,6 +101,18 @@ public record ReportVerifier(
           result instanceof Rejection rejection
               ? ofBrokenLogs(rejection, bad)
               : Finding.refused("it has verdicts, but the logs are no run: " + bad.getMessage()));
+    }
+  }
+
+  /** An older version took such a run, and a cluster goes on checking it. */
+  private static void tellOfUnreadLogs(RunSource run, BiConsumer<String, Finding> findings)
+      throws IOException {
+    try {
+      Traces.besideLogs(run, HIGHEST_LIMITS);
+    } catch (RejectedRun partial) {
+      findings.accept(
+          REPORT,
+          Finding.unconfirmed("it may be about a part of the run: " + partial.getMessage()));
     }
   }
 
