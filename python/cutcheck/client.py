@@ -7,6 +7,7 @@ import json
 import os
 import re
 import socket
+import ssl
 import tarfile
 import tempfile
 import threading
@@ -245,6 +246,13 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
                 super().connect()
                 self.sock.settimeout(watchdog._patience)
                 watchdog._socket = self.sock
+
+            def request(self, *words, **options):
+                try:
+                    super().request(*words, **options)
+                except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                    if watchdog._socket is None:  # Otherwise the node may have refused without reading the whole body.
+                        raise
 
         return super().do_open(Connection, req, **arguments)
 

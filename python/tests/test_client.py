@@ -199,3 +199,22 @@ def test_an_answer_that_is_cut_short_is_asked_for_again(cut):
             assert Client(f"http://127.0.0.1:{node.server_port}").batch_summary("b", "s") == {"runs": 1}
         finally:
             node.shutdown()
+
+
+def test_a_refusal_that_comes_before_the_body_is_read_is_the_answer(tmp_path):
+    class Node(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b'HTTP/1.1 200 OK\r\n\r\n{"position": "1"}')
+
+        def do_PUT(self):
+            self.wfile.write(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 2\r\n\r\n{}")
+
+    with open(tmp_path / "large.tar", "wb") as large:
+        large.truncate(100 << 20)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Node) as node:
+        threading.Thread(target=node.serve_forever, daemon=True).start()
+        try:
+            with pytest.raises(ClusterError, match="403"):
+                Client(f"http://127.0.0.1:{node.server_port}", timeout=20).upload("r", tmp_path / "large.tar")
+        finally:
+            node.shutdown()
