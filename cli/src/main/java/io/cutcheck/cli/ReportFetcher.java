@@ -10,19 +10,22 @@ import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.query.RunResult;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 
 /**
  * Fetches the runs' results in their order, many in a call, and only a little ahead of their
@@ -31,6 +34,7 @@ import java.util.concurrent.Future;
 final class ReportFetcher implements AutoCloseable {
   private static final int RUNS_A_CALL = 128;
   private static final int CALLS_AHEAD = 16;
+  private static final Duration HELD_UP_AFTER = Duration.ofSeconds(5);
 
   /** What is wanted of each run. With proofs, which are large, each is fetched by itself. */
   record Wanted(String suite, boolean await, boolean proofs) {}
@@ -41,6 +45,8 @@ final class ReportFetcher implements AutoCloseable {
   private final int runsACall;
   private final ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
   private final Queue<Future<RunResult>> ahead = new ArrayDeque<>();
+  private final ReportSpool spool = new ReportSpool();
+  private final AtomicInteger handedOut = new AtomicInteger();
   private int started;
 
   ReportFetcher(ClusterClient cluster, Wanted wanted, List<Delivery> runs) {
@@ -48,6 +54,40 @@ final class ReportFetcher implements AutoCloseable {
     this.wanted = wanted;
     this.runs = runs;
     runsACall = wanted.proofs ? 1 : Math.clamp(runs.size() / CALLS_AHEAD, 1, RUNS_A_CALL);
+    if (wanted.await && !wanted.proofs) {
+      readers.submit(this::spoolWhileHeldUp);
+    }
+  }
+
+  /**
+   * Behind a long search, runs that have passed may expire before it is their turn. If this fails,
+   * each such run's own call tells that it is gone.
+   */
+  private Void spoolWhileHeldUp() throws IOException, InterruptedException {
+    while (true) {
+      int before = handedOut.get();
+      Thread.sleep(HELD_UP_AFTER);
+      if (handedOut.get() - before < RUNS_A_CALL) {
+        spoolEnded(runs.subList(handedOut.get(), runs.size()));
+      }
+    }
+  }
+
+  /** It stops at the first call's worth of which none has ended. */
+  private void spoolEnded(List<Delivery> rest) throws IOException {
+    List<Delivery> open =
+        rest.stream()
+            .filter(run -> !storedName(run).isEmpty() && !spool.has(storedName(run)))
+            .toList();
+    for (List<Delivery> some : open.stream().gather(Gatherers.windowFixed(RUNS_A_CALL)).toList()) {
+      Map<String, ObjectNode> ended = fetchTogether(some);
+      if (ended.isEmpty()) {
+        return;
+      }
+      for (var report : ended.entrySet()) {
+        spool.put(report.getKey(), report.getValue());
+      }
+    }
   }
 
   /** The result of the next run. It is cancelled if the run was never sent. */
@@ -66,6 +106,7 @@ final class ReportFetcher implements AutoCloseable {
                 return null;
               });
     }
+    handedOut.incrementAndGet();
     return ahead.remove();
   }
 
@@ -93,7 +134,7 @@ final class ReportFetcher implements AutoCloseable {
   }
 
   /** By their stored names, the reports that need no further call. */
-  private Map<String, ObjectNode> fetchTogether(Set<Delivery> some) {
+  private Map<String, ObjectNode> fetchTogether(Collection<Delivery> some) {
     var hashes = new LinkedHashMap<String, String>();
     for (Delivery run : some) {
       if (!storedName(run).isEmpty()) {
@@ -148,6 +189,9 @@ final class ReportFetcher implements AutoCloseable {
 
   private ObjectNode fetchAlone(String run, UploadResult.Stored stored)
       throws IOException, InterruptedException {
+    if (spool.has(run)) {
+      return spool.get(run);
+    }
     return wanted.await
         ? cluster.awaitReport(run, stored.sha256(), wanted.suite, wanted.proofs)
         : cluster.report(run, wanted.suite, 0, false);
@@ -162,7 +206,8 @@ final class ReportFetcher implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     readers.shutdownNow();
+    spool.close();
   }
 }
