@@ -14,7 +14,7 @@ The node listed suites that the token may not read, and the page asked for each.
 
 ## Fix
 
-The node [no longer lists them](run-listing-shows-foreign-names.md). If `asked-…` is refused, the page names the suite `BATCH.asked-…`.
+The node [calls them `(hidden)`](run-listing-shows-foreign-names.md). The page shows the others, and says that there is one more. If `asked-…` is refused, the page names the suite `BATCH.asked-…`.
 
 ## Test
 

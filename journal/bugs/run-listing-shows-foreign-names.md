@@ -14,7 +14,7 @@ Each route had to remember `ForeignNames`, and that knew nothing of suites.
 
 ## Fix
 
-`HttpCall.reply` hides names in every answer, unless the route says that it answers only about runs that the call named. Foreign batches and suites are left out of lists. Hooks of both formats get the same, also in their text and link.
+`HttpCall.reply` hides names in every answer, unless the route says that it answers only about runs that the call named. Foreign batches and suites are left out of a run's lists, and are `(hidden)` in a batch's. Hooks of both formats get the same, also in their text and link.
 
 ## Test
 

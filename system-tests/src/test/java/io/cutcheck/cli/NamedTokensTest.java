@@ -215,6 +215,20 @@ class NamedTokensTest {
     secret.command("submit", "--wait", "--batch=mixed-1", "--suite", secret.suite());
     String reader = cluster.credentials().token(Role.READ);
 
+    for (String command : List.of("digest", "export")) {
+      Ran ofAllSuites = team("mixed", folder.resolve("mixed-ci")).command(command, "mixed-1");
+      assertThat(ofAllSuites.exit()).as(command).isEqualTo(2);
+      assertThat(ofAllSuites.err()).contains("give --suite").doesNotContain("secret");
+    }
+
+    Path asked =
+        Files.writeString(
+            folder.resolve("asked-secret1234.toml"), "[query]\nquery = 'possibly true'");
+    secret.command("submit", "--wait", "--batch=mixed-1", "--suite", asked);
+    assertThat(read("/v1/batches/mixed-1", token).get("suites"))
+        .map(JsonNode::asText)
+        .containsExactlyInAnyOrder("mixed", "(hidden)");
+
     // Deletions come last.
     List<String> order = List.of("GET", "POST", "PUT", "DELETE");
     for (Route route :
@@ -235,7 +249,7 @@ class NamedTokensTest {
     assertThat(
             team("mixed", folder.resolve("mixed-ci")).command("delete", "batch", "mixed-1").exit())
         .isZero();
-    assertThat(read("/v1/runs/" + foreign.getFileName(), reader).get("checks")).hasSize(2);
+    assertThat(read("/v1/runs/" + foreign.getFileName(), reader).get("checks")).hasSize(3);
     assertThat(read("/v1/runs/" + foreign.getFileName(), reader).get("batches")).isEmpty();
   }
 

@@ -28,8 +28,10 @@ class TwoUsersBrowserTest {
       browser.open(cluster.url(0) + "/#/");
       browser.find("#token").sendKeys(token.strip(), Keys.ENTER);
       String row = "tr:has(a[href='#/batches/pay-mon'])";
-      browser.awaitText(row, "1 issue new or back");
+      browser.awaitText(row, "1 issue not excused");
+      browser.awaitText(row, "a hidden suite");
       browser.find(row + " a.name").click();
+      browser.awaitText(".note.warned", "may not read");
       browser.find("#query").click();
       browser.find(".editor");
       browser.press("possibly true");

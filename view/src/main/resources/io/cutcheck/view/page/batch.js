@@ -136,14 +136,15 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   // Without a choice it opens on the worst suite, and any other may turn worse later.
   async function followSuites() {
     about = await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
-    const all = [...new Set([...about.suites, suite])].filter(Boolean);
-    const own = about.suites;
+    const own = about.suites.filter((name) => name !== HIDDEN);
+    const all = [...new Set([...own, suite])].filter(Boolean);
     const results = all.length > 1 ? await loadResults(batch, own, signal) : [];
     const kinds = new Map(results.map((one, at) => [own[at], kindOfBatch(one)]));
     if (isOpen && !suite && all.length) return go(location.hash);
-    suite ??= worstOf(suitesThatCount(about), (name) => kinds.get(name));
-    if (last !== (last = JSON.stringify([all, [...kinds], !suite && about]))) {
-      refresh(tabs, suiteTabs(all, suite, kinds, (name) => link('batches', batch, 'checks', name)));
+    suite ??= worstOf(suitesThatCount({ ...about, suites: own }), (name) => kinds.get(name));
+    if (last !== (last = JSON.stringify([all, about.suites, [...kinds], !suite && about]))) {
+      refresh(tabs, suiteTabs(all, suite, kinds, (name) => link('batches', batch, 'checks', name)),
+        own.length < about.suites.length && html('p.note.warned', 'This batch was also asked a suite that this token may not read, and may fail that.'));
       if (!suite) refresh(body, unchecked(batch, about));
     }
     return 5;

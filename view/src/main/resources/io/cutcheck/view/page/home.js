@@ -1,5 +1,6 @@
 // The first screen: each batch's results, newest first; each query's trend; and a way to any run.
 import { load, poll } from 'page/api.js';
+import { HIDDEN } from 'page/issues.js';
 import { errorNote, html, link, number, path, plural, refill, refresh, table } from 'page/dom.js';
 import { gateBadge, loadResults, shortBadge, suitesThatCount } from 'page/standing.js';
 import { badge, bar } from 'page/status.js';
@@ -22,8 +23,9 @@ export const runFinder = () => html('input', {
 
 /** Of every suite, since any may have failed. */
 async function resultsOf(batch, signal) {
-  const about = await load(`${path('v1', 'batches', batch)}?limit=1`, { signal });
-  return loadResults(batch, suitesThatCount(about), signal);
+  const suites = suitesThatCount(await load(`${path('v1', 'batches', batch)}?limit=1`, { signal }));
+  const own = suites.filter((suite) => suite !== HIDDEN);
+  return Object.assign(await loadResults(batch, own, signal), { hasHidden: own.length < suites.length });
 }
 
 const resultsCell = (results, _, all) => {
@@ -45,7 +47,7 @@ const listedCell = ({ rejected, short }, words) => html('div.listed',
 function cell(batch, counted, at) {
   if (at >= MOST_COUNTED) return listedCell(batch, '');
   if (counted?.error) return errorNote(counted.error);
-  if (counted?.results.length) return counted.results.map(resultsCell);
+  if (counted?.results.length) return [counted.results.map(resultsCell), counted.results.hasHidden && badge('warned', 'a hidden suite')];
   return listedCell(batch, counted ? 'not checked' : 'counting…');
 }
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
+import io.cutcheck.view.issues.Issue;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -58,6 +59,13 @@ record Caller(String name, Role role, Prefixes prefixes) {
   }
 
   void requireOwn(String name) {
+    if (Issue.HIDDEN.equals(name) && !prefixes.cover(name)) {
+      throw new HttpProblem(
+          403,
+          limit()
+              + ", and the batch was also asked another's; give --suite, or use a token that may"
+              + " read all its suites");
+    }
     if (!prefixes.cover(name)) {
       throw new HttpProblem(403, "%s, unlike %.200s".formatted(limit(), name));
     }

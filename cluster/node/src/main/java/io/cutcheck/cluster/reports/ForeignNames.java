@@ -22,6 +22,8 @@ public record ForeignNames(Prefixes own) {
       Set.of(
           "batch",
           "suite",
+          "suites",
+          "version",
           "since",
           "first_seen",
           "last_seen",
@@ -35,8 +37,11 @@ public record ForeignNames(Prefixes own) {
           "set_aside",
           "partly_confirmed_runs");
 
-  /** The lists that only lead on to other calls. What those would refuse is left out. */
-  private static final Set<String> LINKS = Set.of("batches", "suites", "checks");
+  /**
+   * The lists that only lead on to other calls. What those would refuse is left out. Not so a
+   * batch's suites, since clients judge it by all but the exploratory ones.
+   */
+  private static final Set<String> LINKS = Set.of("batches", "checks", "exploratory");
 
   /** What stands among runs, and is nobody's name. */
   private static final Pattern NAMELESS = Pattern.compile("logs\\+.*|forced\\+rebuild");
@@ -80,6 +85,10 @@ public record ForeignNames(Prefixes own) {
         // An object in a list of runs has fields of its own.
         list.set(i, hide(list.get(i), isName && list.get(i).isTextual()));
       }
+    }
+    if (node.get("suites") instanceof ArrayNode suites) {
+      suites.removeIf(
+          it -> isForeign(it) && node.path("exploratory").valueStream().anyMatch(it::equals));
     }
     for (var field : node.properties()) {
       if (LINKS.contains(field.getKey()) && field.getValue() instanceof ArrayNode links) {

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CancelCheck;
@@ -108,5 +109,16 @@ class SharedRunsTest {
 
     assertThat(client.stored("ads-run")).isPresent();
     assertThat(client.stored("pay-run")).isEmpty();
+  }
+
+  @Test
+  void aBatchCountsAsAskedThoughNoneOfItsRunsIsTheTeams() {
+    client.run(client.upload("ads-run", "logs", "pay-1", null, Map.of()));
+
+    client.run(client.order(client.as("pay-"), OrderRow.Kind.CHECK, "pay-1"));
+
+    long id = client.batch("pay-1").orElseThrow().id();
+    assertThat(client.catalog.<List<String>>inspect(rows -> BatchTable.versions(rows, id).toList()))
+        .containsExactly("s@v1");
   }
 }

@@ -41,8 +41,8 @@ public final class BatchTable {
   private static final Table<String> EMPTY = new Table<>("batch-age", String.class);
 
   /**
-   * The versions that a batch was asked when all its runs had expired, by its id and themselves. No
-   * result tells of those.
+   * The versions that a batch was asked though all its runs had expired, or some were not the
+   * caller's, by its id and themselves. Perhaps no result tells of those.
    */
   private static final Table<String> UNANSWERED = new Table<>("unanswered", String.class);
 
@@ -173,7 +173,15 @@ public final class BatchTable {
       put(tx, batch);
     }
     if (batch.counts().stored() == 0 && batch.counts().expired() > 0) {
-      UNANSWERED.put(tx, suite.version(), batch.id(), suite.version());
+      leaveUnanswered(tx, name, suite.version());
+    }
+  }
+
+  /** The batch was asked that version, though a member was not. */
+  public static void leaveUnanswered(Transaction tx, String name, String version) {
+    BatchRow batch = require(tx, name);
+    if (!batch.deleted()) {
+      UNANSWERED.put(tx, version, batch.id(), version);
       put(tx, batch);
     }
   }

@@ -133,7 +133,7 @@ public final class MemberTable {
     long id = BatchTable.require(rows, batch).id();
     return KeptRuns.KEPT.has(rows, batch, run)
         || MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
-            && ResultTable.versions(rows, id).stream()
+            && BatchTable.versions(rows, id)
                 .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
   }
 

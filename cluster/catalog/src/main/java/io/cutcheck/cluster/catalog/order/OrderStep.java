@@ -81,6 +81,8 @@ final class OrderStep {
       check(member, run);
     } else if (isOwn) {
       cancel(member, run);
+    } else if (run != null && order.kind() == OrderRow.Kind.CHECK) {
+      BatchTable.leaveUnanswered(tx, order.batch(), order.suite());
     }
   }
 
