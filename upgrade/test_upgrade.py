@@ -44,6 +44,9 @@ def old_program(commit):
 def assert_reads_as_before(lab, deletion_was_open=True):
     lab.await_ready()
     eventually("the end of the upgrade", lambda: any("the upgrade is complete" in lab.log(node) for node in KEEPERS))
+    if lab.fixture.commit != "5939ae0c":  # Its failing run has expired, and only 2.1 made a note of that.
+        assert read_settled(lab, "/v1/batches/aged/checks/nightly/digest")["body"]["gate"]["exit"] == 3
+        assert lab.call("POST", "/admin/rebuild?accept=aged", b"")[0] == 200
     answers = json.loads((lab.folder / "answers.json").read_text())
     found = []
     for path, old in answers.items():

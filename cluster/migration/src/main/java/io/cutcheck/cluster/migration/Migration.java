@@ -61,6 +61,7 @@ public final class Migration implements Origin {
   private final Survey survey;
   private final TreeCopies treeCopies;
   private final Preconditions preconditions;
+  private final Duration retention;
   private final Peers peers;
   private final BackgroundTasks tasks;
   private volatile Optional<String> olderNodes = Optional.empty();
@@ -80,6 +81,7 @@ public final class Migration implements Origin {
     this.trees = OldTree.of(curator);
     this.disk = new OldDisk(data.resolve("store"));
     this.bucket = bucket.map(OldBucket::new);
+    this.retention = retention;
     this.peers = peers;
     this.tasks = tasks;
     survey = new Survey(disk, trees, retention, peers);
@@ -116,7 +118,7 @@ public final class Migration implements Origin {
           }
           LOG.info("upgrading the catalog of an older version");
           try {
-            new TreeImport(catalog, target).run(lock.catalogId().orElseThrow());
+            new TreeImport(catalog, retention, target).run(lock.catalogId().orElseThrow());
           } catch (UncheckedIOException | DamagedRows notTheTreesFault) {
             throw notTheTreesFault;
           } catch (RuntimeException damage) {

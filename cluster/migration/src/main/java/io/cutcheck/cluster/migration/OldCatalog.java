@@ -118,10 +118,13 @@ record OldCatalog(OldTree tree) {
    * Whether a run may have expired from the batch without a trace. Only 2.1, which made {@code
    * /terms}, kept one. A znode counts the changes of its children, so it shows that one has gone,
    * though not whether a client deleted it.
+   *
+   * @param noExpiryAfter a transaction. No run that was uploaded later has expired
    */
-  boolean mayHaveLostRuns(String batch) {
+  boolean mayHaveLostRuns(String batch, long noExpiryAfter) {
     long made = batch(batch).orElseThrow().stat().getCzxid();
-    return tree.read("/terms").filter(terms -> terms.stat().getCzxid() < made).isEmpty()
+    return made < noExpiryAfter
+        && tree.read("/terms").filter(terms -> terms.stat().getCzxid() < made).isEmpty()
         && tree.children("/batches/" + batch)
             .filter(shard -> !shard.path().equals(rejectedPath(batch)))
             .anyMatch(shard -> shard.stat().getCversion() > shard.stat().getNumChildren());

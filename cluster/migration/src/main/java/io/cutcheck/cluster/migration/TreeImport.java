@@ -11,6 +11,7 @@ import io.cutcheck.cluster.keeper.Origin.Target;
 import io.cutcheck.cluster.migration.OldRecords.Run;
 import io.cutcheck.cluster.migration.OldTree.Znode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -39,7 +40,17 @@ final class TreeImport {
   private final OldSuites suites;
   private final Map<String, BatchImport> batches = new LinkedHashMap<>();
 
-  TreeImport(OldCatalog catalog, Target target) {
+  /** By the present flags, no run has expired whose clock is later. */
+  private final long cutoff;
+
+  /**
+   * Runs expire in the order of their last uploads. So none that was uploaded after this
+   * transaction has, since an earlier one is still there, with no pin or job to keep it.
+   */
+  private long noExpiryAfter = Long.MAX_VALUE;
+
+  TreeImport(OldCatalog catalog, Duration retention, Target target) {
+    cutoff = catalog.clock() - retention.toMillis();
     this.catalog = catalog;
     this.tree = catalog.tree();
     this.target = target;
@@ -66,7 +77,7 @@ final class TreeImport {
       write(tree.children(OldCatalog.rejectedPath(batch.old().name())), batch::add);
       target.write(batch::bind);
       String name = batch.old().name();
-      if (catalog.mayHaveLostRuns(name)) {
+      if (catalog.mayHaveLostRuns(name, noExpiryAfter)) {
         target.write(tx -> BatchTable.BATCHES.get(tx, name).ifPresent(row -> Doubt.raise(tx, row)));
       }
     }
@@ -119,6 +130,11 @@ final class TreeImport {
       return;
     }
     RunRow row = read.run.write(tx, stays);
+    if (!pinned
+        && read.run.run().clock() > cutoff
+        && CheckTable.of(tx, row.id()).noneMatch(CheckRow::hasJob)) {
+      noExpiryAfter = Math.min(noExpiryAfter, read.changed);
+    }
     stays.forEach(batch -> batches.get(batch).join(tx, row));
     for (Znode check : read.run.suiteChecks()) {
       askerOf(read, check.stat().getCzxid())

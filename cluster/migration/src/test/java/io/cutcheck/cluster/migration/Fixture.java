@@ -134,7 +134,7 @@ final class Fixture implements AutoCloseable {
 
   Rows imported() throws Exception {
     var rows = new MemoryRows();
-    new TreeImport(catalog, into(rows)).run(id());
+    new TreeImport(catalog, RETENTION, into(rows)).run(id());
     return rows;
   }
 
