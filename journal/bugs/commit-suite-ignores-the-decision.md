@@ -26,4 +26,4 @@ In the cookbook, `left_in_doubt` had the same gap, nothing caught a declined pay
 
 ## Cost
 
-Ten questions instead of four. Logs with other words for the decisions, or further phases, need the new parameters. A participant must log an outcome before it forgets a prepared transaction.
+Eleven questions instead of four. Logs with other words for the decisions, or further phases, need the new parameters. A participant must log an outcome before it forgets a prepared transaction.

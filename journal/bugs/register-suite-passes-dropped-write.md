@@ -16,7 +16,7 @@ The suite listed each request as a write that may take effect at any later time 
 
 A request that is answered, but never with its own value, is no write. An answered put, and a compare-and-set whose answer is its `old`, must also find their own value. Both are in the generators, so they hold with `--only` one question too.
 
-Two premises became questions: each answer to a client has a request of a known kind, and no two events send one id.
+Two premises became questions: requests and replies are of known kinds, and no two events send one id.
 
 ## Test
 

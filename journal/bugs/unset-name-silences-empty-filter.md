@@ -18,7 +18,7 @@ Each test of an absent name counts in the filter's favour, at any depth of `and`
 
 ## Test
 
-`QuietRunsTest.theRestOfAFilterIsJudged`.
+`QuietRunsTest.theRestOfAFilterIsJudged`, which fails with the old warnings.
 
 ## Cost
 

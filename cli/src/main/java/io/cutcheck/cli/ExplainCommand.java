@@ -1,16 +1,19 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.Checker;
+import io.cutcheck.query.Outcome;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,7 +39,8 @@ final class ExplainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, RejectedRun {
     Suite suite = questions.suite();
-    Checker checker = new Checker(Traces.read(InputFiles.run(run), limits.limits()));
+    Trace trace = Traces.read(InputFiles.run(run), limits.limits());
+    Checker checker = new Checker(trace);
     PrintWriter out = spec.commandLine().getOut();
     ExitCode exit = ExitCode.OK;
     for (Question question : suite.questions()) {
@@ -52,7 +56,13 @@ final class ExplainCommand implements Callable<Integer> {
             .append(e.getMessage())
             .append('\n')
             .append(e.span().underline(query));
-        exit = ExitCode.INVALID;
+        exit = exit.and(ExitCode.INVALID);
+      } catch (CancellationException e) {
+        throw e;
+      } catch (RuntimeException | Error e) {
+        checker = new Checker(trace);
+        text.append("failed: ").append(Outcome.Failed.of(e).message());
+        exit = ExitCode.FAILED;
       }
       TextFormat.printable(text.toString()).lines().forEach(line -> out.println("  " + line));
     }

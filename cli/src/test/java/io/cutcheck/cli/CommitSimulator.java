@@ -30,7 +30,8 @@ final class CommitSimulator {
     NEVER_RESENDS,
     LOGS_OTHER_WORDS,
     APPLIES_TWICE,
-    MISINFORMS_CLIENT
+    MISINFORMS_CLIENT,
+    STALLS
   }
 
   private static final String COORDINATOR = "coordinator";
@@ -41,6 +42,7 @@ final class CommitSimulator {
     private List<String> banks;
     private Boolean decision;
     private Boolean told;
+    private Step asked;
     private final Map<String, Step> prepared = new HashMap<>();
     private final Set<String> votes = new HashSet<>();
     private final Map<String, Boolean> outcomes = new HashMap<>();
@@ -58,6 +60,8 @@ final class CommitSimulator {
   private boolean broken;
   private boolean appliedTwice;
   private boolean lackedVotes;
+  private boolean answeredLate;
+  private boolean doubtedLong;
 
   CommitSimulator(Simulation simulation, CommitBug bug) {
     this.simulation = simulation;
@@ -79,9 +83,8 @@ final class CommitSimulator {
       payment.id = "t" + payments.size();
       payment.banks = twoBanks ? BANKS.subList(0, 2) : simulation.someOf(BANKS);
       payments.add(payment);
-      simulation
-          .step("client")
-          .send(COORDINATOR, about(payment, "pay"), false, step -> begin(step, payment));
+      payment.asked = simulation.step("client");
+      payment.asked.send(COORDINATOR, about(payment, "pay"), false, step -> begin(step, payment));
     }
     simulation.settle();
     List<Truth> truths = new ArrayList<>();
@@ -90,6 +93,10 @@ final class CommitSimulator {
         && bug != CommitBug.LOGS_OTHER_WORDS
         && payments.stream().anyMatch(it -> it.outcomes.containsValue(true))) {
       truths.addAll(ofRecipes());
+    }
+    if (bug == CommitBug.STALLS) {
+      truths.add(Truth.of(doubtedLong, "cookbook/in_doubt_too_long"));
+      truths.add(Truth.of(answeredLate, "cookbook/answered_late"));
     }
     return truths;
   }
@@ -101,15 +108,14 @@ final class CommitSimulator {
   }
 
   private List<Truth> ofRecipes() {
+    boolean leftInDoubt =
+        payments.stream().anyMatch(it -> !it.outcomes.keySet().containsAll(it.prepared.keySet()));
     boolean split = payments.stream().anyMatch(it -> Set.copyOf(it.outcomes.values()).size() == 2);
     return List.of(
         Truth.of(split, "cookbook/atomicity"),
         Truth.of(lackedVotes, "cookbook/commit_without_votes"),
         Truth.of(bug == CommitBug.LOSES_DECISION && broken, "cookbook/decision_changes"),
-        Truth.of(
-            payments.stream()
-                .anyMatch(it -> !it.outcomes.keySet().containsAll(it.prepared.keySet())),
-            "cookbook/left_in_doubt"),
+        Truth.of(leftInDoubt, "cookbook/left_in_doubt"),
         Truth.of(appliedTwice, "cookbook/applied_twice"),
         Truth.of(
             payments.stream()
@@ -177,13 +183,7 @@ final class CommitSimulator {
     }
     payment.decision = commit;
     logDecision(step, payment, commit);
-    broken |=
-        commit
-            && !payment.banks.stream()
-                .allMatch(
-                    bank ->
-                        payment.prepared.containsKey(bank)
-                            && payment.prepared.get(bank).happenedBefore(step));
+    broken |= commit && !followsAllVotes(step, payment);
     boolean order = commit != strikes(CommitBug.SENDS_THE_OPPOSITE);
     lackedVotes |= order && !payment.votes.containsAll(payment.banks);
     payment.banks.forEach(bank -> announce(step, payment, bank, order));
@@ -192,7 +192,10 @@ final class CommitSimulator {
         "client",
         about(payment, paid ? "paid" : "declined"),
         strikes(CommitBug.NEVER_RESENDS),
-        _ -> payment.told = paid);
+        got -> {
+          payment.told = paid;
+          answeredLate |= isLate(payment.asked, got);
+        });
     if (strikes(CommitBug.STANDBY_ABORTS)) {
       simulation.later(() -> logDecision(simulation.step("coordinator-2"), payment, false));
     } else if (simulation.chance(20)) {
@@ -230,7 +233,9 @@ final class CommitSimulator {
     if (!inDoubt && !again && (commit || !unheardOf)) {
       return;
     }
+    broken |= commit && !followsAllVotes(step, payment);
     appliedTwice |= again;
+    doubtedLong |= inDoubt && isLate(payment.prepared.get(bank), step);
     payment.outcomes.put(bank, commit);
     enter(step, payment, commit ? "committed" : "aborted");
     if (commit) {
@@ -263,10 +268,22 @@ final class CommitSimulator {
 
   private void restart(String bank) {
     simulation.step(bank).label("crash").set("txn", null);
+    for (int ticks = bug == CommitBug.STALLS ? simulation.below(40) : 0; ticks > 0; ticks--) {
+      simulation.step(bank).label("replay");
+    }
     if (bug == CommitBug.LOSES_PREPARED) {
       phases.get(bank).values().removeIf("prepared"::equals);
     }
     simulation.step(bank).label("recover").set("txn", new TreeMap<>(phases.get(bank)));
+  }
+
+  private static boolean followsAllVotes(Step step, Payment payment) {
+    return payment.prepared.values().stream().filter(vote -> vote.happenedBefore(step)).count()
+        == payment.banks.size();
+  }
+
+  private static boolean isLate(Step from, Step to) {
+    return Simulation.TICK * (to.time - from.time) > 1000;
   }
 
   private String word(String usual) {

@@ -108,6 +108,9 @@ final class IsolationSimulator {
         .filter(_ -> simulation.chance(reads))
         .forEach(key -> read.put(key, version(snapshot, key)));
     List<String> written = keys.stream().filter(_ -> simulation.chance(writes)).toList();
+    if (read.isEmpty() && written.isEmpty()) {
+      read.put(keys.getFirst(), version(snapshot, keys.getFirst()));
+    }
     Map<String, Long> wrote = new TreeMap<>();
     if (bug == DatabaseBug.READS_UNCOMMITTED) {
       written.forEach(key -> wrote.put(key, issue(key)));

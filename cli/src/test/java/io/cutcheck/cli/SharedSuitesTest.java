@@ -60,6 +60,46 @@ class SharedSuitesTest {
     assertThat(cutcheck("check", run, "--suite", suite, "--only", question).exit()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"deadlock.toml, lock_waits", "deadlock-detector.toml, detector_waits"})
+  void aMapOfWaitsUnderAnotherNameIsRefused(String name, String parameter, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("locks.jsonl"),
+        """
+        {"set":{"holder":{"1":7,"2":8},"waiting":{"7":2,"8":1}}}
+        """);
+    Path suite = SUITES.resolve(name);
+
+    Ran refused = cutcheck("check", run, "--suite", suite);
+
+    assertThat(refused.exit()).isEqualTo(2);
+    assertThat(refused.out()).contains("no map \"waits\" in this run, which has \"waiting\"");
+    assertThat(cutcheck("check", run, "--suite", suite, "--param", parameter + "=waiting").exit())
+        .isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "register.toml, register-swap-refused, old",
+    "two-phase-commit.toml, commit-of-a-lost-prepare, txn"
+  })
+  void aFieldUnderAnotherNameIsRefused(
+      String suite, String fixture, String field, @TempDir Path run) throws IOException {
+    try (Stream<Path> logs = Files.list(SUITES.resolve("fixtures").resolve(fixture))) {
+      for (Path log : logs.toList()) {
+        Files.writeString(
+            run.resolve(log.getFileName()),
+            Files.readString(log).replace(",\"" + field + "\":", ",\"other\":"));
+      }
+    }
+
+    Ran refused = cutcheck("check", run, "--suite", SUITES.resolve(suite));
+
+    assertThat(refused.exit()).isEqualTo(2);
+    assertThat(refused.out()).contains("these messages have \"other\"");
+  }
+
   @Test
   void allCanBeIncludedAtOnceUnderOtherNames(@TempDir Path folder) throws IOException {
     Path run = Files.createDirectory(folder.resolve("run"));
@@ -80,6 +120,6 @@ class SharedSuitesTest {
             """
                 .formatted(SUITES));
     assertThat(cutcheck("check", run, "--suite", suite, "--only", "raft_*").out())
-        .endsWith("1 as expected, 6 failed\n");
+        .endsWith("2 as expected, 7 failed\n");
   }
 }

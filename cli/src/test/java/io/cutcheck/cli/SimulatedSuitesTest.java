@@ -44,6 +44,36 @@ class SimulatedSuitesTest {
     compare(bug, it -> new IsolationSimulator(it, bug).play(), "isolation");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void raft(RaftSimulator.ReplicaBug bug) throws Exception {
+    compare(bug, it -> new RaftSimulator(it, bug).play(), "raft");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void locks(LockSimulator.LockingBug bug) throws Exception {
+    compare(bug, it -> new LockSimulator(it, bug).play(), "deadlock", "deadlock-detector");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void sharedLocks(SharedLockSimulator.SharingBug bug) throws Exception {
+    compare(bug, it -> new SharedLockSimulator(it, bug).play());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void money(MoneySimulator.TransferBug bug) throws Exception {
+    compare(bug, it -> new MoneySimulator(it, bug).play(), "money");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leases(LeaseSimulator.LeaseBug bug) throws Exception {
+    compare(bug, it -> new LeaseSimulator(it, bug).play());
+  }
+
   private static void compare(
       Enum<?> bug, Function<Simulation, List<Truth>> system, String... suites) throws Exception {
     Map<String, Question> questions = questions(suites);

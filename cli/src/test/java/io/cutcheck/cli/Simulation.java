@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import static java.util.stream.Collectors.joining;
 
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
 import io.cutcheck.testkit.RandomRun;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,9 +13,15 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A seeded scheduler and network for a simulated system, which writes that system's logs. */
 final class Simulation {
+  /**
+   * From one event's {@code ts} to the next: over twice the recipes' skew, so clocks order them.
+   */
+  static final int TICK = 25;
+
   private final SplittableRandom random;
   private final Map<String, List<Step>> steps = new TreeMap<>();
   private final Map<String, Map<String, Object>> inits = new HashMap<>();
@@ -40,7 +47,7 @@ final class Simulation {
       }
       log.add(this);
       clock.put(process, time);
-      line.putAll(fields("ts", time, "set", changes, "send", sends));
+      line.putAll(fields("ts", TICK * time, "set", changes, "send", sends));
     }
 
     Step label(String label) {
@@ -67,6 +74,15 @@ final class Simulation {
               onArrival.accept(receipt);
             });
       }
+    }
+
+    Step withClockAhead(int offset) {
+      line.put("ts", TICK * time + offset);
+      return this;
+    }
+
+    boolean isIn(List<Step> cut) {
+      return cut.stream().anyMatch(last -> last.process.equals(process) && last.time >= time);
     }
 
     boolean happenedBefore(Step other) {
@@ -101,6 +117,30 @@ final class Simulation {
     while (!pending.isEmpty()) {
       pending.remove(below(pending.size())).run();
     }
+  }
+
+  /** Tries each consistent cut, which it gives as each process's last step, if it has one. */
+  boolean atSomeCut(Predicate<List<Step>> condition) {
+    return atSomeCut(List.copyOf(steps.keySet()), 0, List.of(), condition);
+  }
+
+  private boolean atSomeCut(
+      List<String> processes, int done, List<Step> cut, Predicate<List<Step>> condition) {
+    for (String process : processes.subList(0, done)) {
+      int reached =
+          cut.stream().filter(it -> it.process.equals(process)).mapToInt(it -> it.time).sum();
+      if (cut.stream().anyMatch(it -> it.clock.getOrDefault(process, 0) > reached)) {
+        return false;
+      }
+    }
+    if (done == processes.size()) {
+      return condition.test(cut);
+    }
+    return atSomeCut(processes, done + 1, cut, condition)
+        || steps.get(processes.get(done)).stream()
+            .anyMatch(
+                last ->
+                    atSomeCut(processes, done + 1, Lists.concat(cut, List.of(last)), condition));
   }
 
   int below(int bound) {

@@ -20,11 +20,10 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   private static final int LONGEST_NOTE = 10_000;
 
   /** What a file's top level says of all its questions. A stored suite's path is null. */
-  record FileSettings(Path path, Map<String, UnsetType> unset, ClockSkew skew) {
+  record FileSettings(Path path, Map<String, UnsetType> unset, Optional<ClockSkew> skew) {
     static FileSettings of(Map<String, Object> top, Path path) throws SuiteError {
       QuestionTable table = new QuestionTable("the suite", top, null);
-      return new FileSettings(
-          path, Map.copyOf(table.unset()), table.skew().orElse(ClockSkew.UNBOUNDED));
+      return new FileSettings(path, Map.copyOf(table.unset()), table.skew());
     }
   }
 
@@ -38,8 +37,8 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
             + SpellingHint.among(name, List.of("include", "unset", "skew", "reproduce")));
   }
 
-  Question question(Definitions definitions, Optional<ClockSkew> commandLineSkew)
-      throws SuiteError {
+  /** It has no bound yet: see {@link #skew(Optional)}. */
+  Question question(Definitions definitions) throws SuiteError {
     if (!keys.containsKey("query") && keys.keySet().stream().noneMatch(KEYS::contains)) {
       String hint = SpellingHint.among(name, List.of("params", "define"));
       require(hint.isEmpty(), "has no query" + hint);
@@ -64,8 +63,13 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
       unset = new HashMap<>(unset);
       unset.putAll(unset());
     }
-    ClockSkew skew = skew().or(() -> commandLineSkew).orElse(file.skew());
-    return new Question(name, query, expect(query), budget(), unset, skew, notes(query));
+    return new Question(
+        name, query, expect(query), budget(), unset, ClockSkew.UNBOUNDED, notes(query));
+  }
+
+  /** The nearest setting: the table's, the command line's or its file's. */
+  Optional<ClockSkew> skew(Optional<ClockSkew> commandLine) throws SuiteError {
+    return skew().or(() -> commandLine).or(file::skew);
   }
 
   /** How many things this table's question keeps that are not written in the table. */

@@ -25,11 +25,13 @@ public final class SuiteReader {
   private static final int MOST_FILES = 256;
 
   /** A question's table. The file is null unless it is an included one. */
-  private record Entry(QuestionTable table, Path includedFile) {}
+  private record Entry(QuestionTable table, Path includedFile, Path identity) {}
 
   private final Suite.Overrides overrides;
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Parameters parameters = new Parameters();
+  private final IncludingFiles includers = new IncludingFiles();
+  private final Map<Path, QuestionTable.FileSettings> settingsOfFile = new HashMap<>();
   private final List<Definition> definitions = new ArrayList<>();
 
   /**
@@ -94,11 +96,10 @@ public final class SuiteReader {
     long expanded = 0;
     for (Entry entry : entries.values()) {
       try {
-        questions.add(resolved(entry.table().question(shared, overrides.skew()), shared));
+        questions.add(question(entry, shared));
       } catch (SuiteError e) {
         throw entry.includedFile() == null ? e : inFile(entry.includedFile(), e);
       }
-      parts += entry.table().parts(questions.getLast());
       if (parts > mostParts) {
         throw new SuiteError(
             "the suite expands to more than %d tokens, uses of definitions and copies of unset names; split it"
@@ -116,6 +117,21 @@ public final class SuiteReader {
       UnusedDefinitions.requireSound(shared, questions);
     }
     return new Suite(chosen(questions), reproduce);
+  }
+
+  private Question question(Entry entry, Definitions shared) throws SuiteError {
+    QuestionTable own = entry.table();
+    if (!settingsOfFile.containsKey(entry.identity())) {
+      QuestionTable.FileSettings settings = includers.withUnset(entry.identity(), own.file());
+      settingsOfFile.put(entry.identity(), settings);
+      parts += settings.unset().size() - own.file().unset().size();
+    }
+    var table = new QuestionTable(own.name(), own.keys(), settingsOfFile.get(entry.identity()));
+    Question question = resolved(table.question(shared), shared);
+    parts += table.parts(question);
+    Optional<ClockSkew> skew = table.skew(overrides.skew());
+    return question.withSkew(
+        skew.isPresent() ? skew.get() : includers.skewOf(question, entry.identity()));
   }
 
   private Question resolved(Question question, Definitions shared) {
@@ -204,9 +220,11 @@ public final class SuiteReader {
       definitions.add(Definition.parse(entry.getKey(), text));
     }
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
+    includers.add(identity, below, usual, !top.isEmpty());
     for (Map.Entry<String, Object> table : top.entrySet()) {
       String name = table.getKey();
-      Entry entry = new Entry(QuestionTable.of(name, table.getValue(), usual), first ? null : file);
+      Entry entry =
+          new Entry(QuestionTable.of(name, table.getValue(), usual), first ? null : file, identity);
       if (entries.putIfAbsent(name, entry) instanceof Entry earlier) {
         throw new SuiteError(
             "%s: %s has a question of this name too; rename one"

@@ -77,6 +77,53 @@ class IncludesTest {
         .containsExactly(folder.resolve("lib/runs/bad"));
   }
 
+  /** The bounds are those of a plain question, two about order, and one with its own. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          skew = 10;include = ['lib/timed.toml']                              @ 10 10 10 3
+          skew = 10;include = ['lib/timed.toml'];[own];query = 'lowest 1'     @ inf 10 10 3 10
+          skew = 10;include = ['lib/five.toml']                               @ 5 5 5 3
+          include = ['lib/timed.toml', 'lib/five.toml']                       @ 5 5 5 3
+          include = ['lib/five.toml', 'lib/six.toml']                         @
+          """)
+  void aSkewBesideAnIncludeReachesItsQuestions(String lines, String bounds) throws Exception {
+    write(
+        "lib/timed.toml",
+        """
+        plain.query = 'possibly ended'
+        ordered.query = 'possibly cycle((1, 1) for a in events for b in events if before(a, b))'
+        register.query = 'definitely not linearizable(write(1, 1, e) for e in events)'
+        bounded = { query = 'possibly ended', skew = 3 }
+        """);
+    write("lib/five.toml", "skew = 5;include = ['timed.toml']");
+    write("lib/six.toml", "skew = 6;include = ['timed.toml']");
+    if (bounds == null) {
+      assertThatThrownBy(() -> read(lines, Map.of())).hasMessageContaining("disagree on its skew");
+    } else {
+      assertThat(read(lines, Map.of()).questions())
+          .map(it -> it.skew().toString())
+          .containsExactly(bounds.split(" "));
+    }
+  }
+
+  @Test
+  void aFileWithoutQuestionsDeclaresUnsetForThoseThatItIncludes() throws Exception {
+    Suite suite =
+        read(
+            "unset = { theirs = '', more = 0 };include = ['lib/left.toml'];[define];from_top = '4'",
+            Map.of());
+    assertThat(suite.questions())
+        .hasSize(2)
+        .allSatisfy(
+            it -> {
+              assertThat(it.unset()).containsOnlyKeys("theirs", "more");
+              assertThat(it.unset().get("theirs").sample()).isEqualTo("\"\"");
+            });
+  }
+
   @Test
   void theCommandLineOverridesAllAndTheResultStandsAlone() throws Exception {
     Map<String, String> given =

@@ -49,7 +49,7 @@ class QuietRunsTest {
       textBlock =
           """
           {"holder":{"x":"t"}}                   | other | true
-          {"holder":{"x":"t"},"ages":{"x":1}}    | other | true
+          {"holder":{"x":"t"},"queue":{"1":2}}   | other | false
           {"holder":{"x":"t"},"queue":{"t":"x"}} | other | false
           {"holder":{"x":"t"},"queue":{"t":"x"}} | waits | true
           {"holder":{"x":"t"},"queue":{"t":"x"},"waits":{}} | other | true

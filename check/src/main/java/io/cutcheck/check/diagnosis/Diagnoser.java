@@ -48,9 +48,9 @@ public final class Diagnoser {
   private static final long STEPS_AT_THE_END = 8 * STEPS;
 
   private final Trace trace;
-  private final Checker checker;
   private final CheckOptions options;
-  private final JoinChecker evaluator;
+  private Checker checker;
+  private JoinChecker evaluator;
   private TimestampOrder timestampOrder;
   private volatile long startNanos;
   private volatile boolean patient;
@@ -93,6 +93,15 @@ public final class Diagnoser {
       return findOut(UnsetKeys.resolved(question, new Run(trace)), status, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      // Advice must not cost a verdict. What was cached on the way may be half made.
+      checker = new Checker(trace);
+      evaluator = new JoinChecker(new Run(trace));
+      return Diagnosis.saying(
+          List.of(
+              "Finding out more about it has failed (" + Outcome.Failed.of(e).message() + ")."));
     }
   }
 

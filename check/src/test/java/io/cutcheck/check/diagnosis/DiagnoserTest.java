@@ -6,7 +6,10 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.LeastSkew;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRuns;
@@ -16,6 +19,7 @@ import io.cutcheck.trace.Traces;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +69,33 @@ class DiagnoserTest {
       assertThat(diagnosis.happened()).isEmpty();
       assertThat(diagnosis.sentences()).singleElement().asString().contains("allow others too");
     }
+  }
+
+  @Test
+  void aDiagnosisThatFailsCostsNoVerdictAndNoOtherDiagnosis() throws Exception {
+    Trace trace = Traces.read(RunSource.ofLogs("run", LOGS));
+    String query = ".query = 'possibly count(p.on for p in procs) == 2'\n";
+    Suite suite = Suite.parse("first" + query + "second" + query);
+    Checker checker = new Checker(trace);
+    Report report = checker.report("run", suite, CheckOptions.DEFAULT);
+    var failed = new AtomicBoolean();
+    CheckOptions failingOnce =
+        CheckOptions.DEFAULT.withSafePoint(
+            () -> {
+              if (!failed.getAndSet(true)) {
+                throw new IllegalStateException("planted");
+              }
+            });
+
+    List<Verdict> verdicts =
+        new Diagnoser(trace, checker, failingOnce).annotate(report, suite, true).verdicts();
+
+    assertThat(verdicts).map(Verdict::status).containsExactly(Status.HELD, Status.HELD);
+    assertThat(Diagnosis.in(verdicts.getFirst()).orElseThrow().sentences())
+        .singleElement()
+        .asString()
+        .contains("planted");
+    assertThat(Diagnosis.in(verdicts.getLast()).orElseThrow().happened()).contains(true);
   }
 
   @Test

@@ -85,6 +85,27 @@ final class EmptyReads {
             () -> field.isOn(message.subject));
   }
 
+  /** The first of some fields that is on a message which filters select for this read. */
+  Optional<String> firstCarried(
+      List<String> fields, Expr.FieldOf read, ScopedName scope, List<Guard> filters) {
+    ScopedName message = scope.find(read.message());
+    List<Guard> own = filtersOn(message, read.field(), filters);
+    GuardSolver solver = new GuardSolver(own, schema, evaluator);
+    return fields.stream()
+        .filter(
+            name ->
+                !own.isEmpty()
+                    && solver.maySelect(
+                        message, () -> trace.fields().get(name).isOn(message.subject))
+                    && !evaluator.isExhausted())
+        .findFirst();
+  }
+
+  private static List<Guard> filtersOn(ScopedName chooser, String column, List<Guard> filters) {
+    return Lists.filter(
+        filters, part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column));
+  }
+
   private ValueBounds selectsOnlyOthers(
       ColumnRead read, List<Guard> filters, BooleanSupplier hasColumn) {
     return known
@@ -96,9 +117,7 @@ final class EmptyReads {
   /** Filters that select nothing at all have a warning of their own. */
   private ValueBounds selectsOnlyOthers(
       ScopedName chooser, String column, List<Guard> filters, BooleanSupplier hasColumn) {
-    List<Guard> own =
-        Lists.filter(
-            filters, part -> dependsOnlyOn(chooser, part) && !reads(part.condition(), column));
+    List<Guard> own = filtersOn(chooser, column, filters);
     ValueBounds found = passesOnlyOthers(chooser, own, hasColumn);
     // Filters on a state and on its history make pairs of states. Those on the one name never do.
     return found.isExact()

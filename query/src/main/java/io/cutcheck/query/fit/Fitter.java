@@ -6,6 +6,7 @@ import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Timestamps;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Checks queries against one run: names, types, overflow and skew, and then the signs of a typo
@@ -57,6 +59,7 @@ public final class Fitter {
       Decider engine,
       SafePoint safePoint) {
     RunSchema schema = new RunSchema(trace, unset);
+    List<String> warnings = new ArrayList<>(query.contradictions().warnings());
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
       new TypeChecker(schema, query.text()).require(query.predicate(), type, null);
@@ -65,11 +68,10 @@ public final class Fitter {
       if (skewFault(skew).orElse(null) instanceof String fault) {
         throw new QueryError(fault, query.predicate().span());
       }
+      warnings.addAll(QueryWarnings.about(query, schema, columns, engine, safePoint));
     } catch (QueryError e) {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of());
     }
-    List<String> warnings = new ArrayList<>(query.contradictions().warnings());
-    warnings.addAll(QueryWarnings.about(query, schema, columns, engine, safePoint));
     if (trace.events().count() == 0) {
       warnings.add("this run has no events, so only its initial state was checked");
     }
@@ -111,16 +113,32 @@ public final class Fitter {
     return Optional.empty();
   }
 
-  /** Replaces each read of something that the run lacks by its value. */
+  /**
+   * Replaces each read of something that the run lacks by its value, and so each aggregate over the
+   * keys of such a map. Only generators, which have no value, still name it.
+   */
   static Expr withZeros(Expr expr, RunSchema schema) {
-    if (!schema.isAbsent(expr)) {
-      return expr.mapChildren(child -> withZeros(child, schema));
+    UnaryOperator<Expr> inside = it -> it.mapChildren(child -> withZeros(child, schema));
+    if (expr instanceof Tabular.ForEach) {
+      return expr.mapChildren(inside);
+    }
+    if (!schema.isAbsent(expr) && !isOverAbsentKeys(expr, schema)) {
+      return inside.apply(expr);
     }
     return switch (schema.typeIn(null, expr)) {
       case INTEGER -> new Expr.IntegerLiteral(0, expr.span());
       case STRING -> new Expr.StringLiteral("", expr.span());
       case BOOLEAN ->
-          new Expr.BooleanLiteral(expr instanceof Expr.HasKey has && has.negated(), expr.span());
+          new Expr.BooleanLiteral(
+              expr instanceof Expr.HasKey has && has.negated()
+                  || expr instanceof Expr.Aggregate it && it.fold() == Expr.Fold.ALL,
+              expr.span());
     };
+  }
+
+  private static boolean isOverAbsentKeys(Expr expr, RunSchema schema) {
+    return expr instanceof Expr.Aggregate it
+        && !(it.body() instanceof Tabular.Row)
+        && it.clauses().stream().anyMatch(clause -> schema.isAbsent(clause.domain()));
   }
 }

@@ -7,15 +7,13 @@ import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnsetParameters;
-import io.cutcheck.trace.MapVariable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * A map that is declared unset through a parameter may be missing because the run is quiet, or
- * because the parameter has the wrong name. Only a run without any other such map rules out the
- * second.
+ * because the parameter has the wrong name. Only a run without any other map rules out the second.
  */
 final class MisnamedMaps {
   private MisnamedMaps() {}
@@ -30,13 +28,11 @@ final class MisnamedMaps {
       if (!optional.contains(name) || schema.trace().namesMap(name)) {
         continue;
       }
-      for (MapVariable other : schema.trace().maps().values()) {
-        if (other.type() == schema.valueType(name)
-            && !read.containsKey(other.name())
-            && !schema.isDeclaredUnset(other.name())) {
+      for (String other : schema.trace().maps().keySet()) {
+        if (!read.containsKey(other) && !schema.isDeclaredUnset(other)) {
           throw new QueryError(
               "no map %s in this run, which has %s; if that is the one, set the parameter to it, and otherwise log %1$s as {} in init, or declare it unset by name"
-                  .formatted(Json.quote(name), Json.quote(other.name())),
+                  .formatted(Json.quote(name), Json.quote(other)),
               read.get(name));
         }
       }

@@ -8,6 +8,7 @@ import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.SpellingHint;
@@ -401,7 +402,25 @@ final class QueryWarnings {
     }
   }
 
+  /** As {@link MisnamedMaps} does for maps, among the messages that the filters select. */
+  private void refuseIfMisnamed(Expr.FieldOf read, Position place) {
+    Set<String> unread = new LinkedHashSet<>(trace.fields().keySet());
+    query.predicate().descendants().forEach(it -> it.column().ifPresent(unread::remove));
+    if (emptyReads
+            .firstCarried(List.copyOf(unread), read, place.scope(), place.filters())
+            .orElse(null)
+        instanceof String other) {
+      throw new QueryError(
+          "no field %s in this run, and these messages have %s; if that is the one, set the parameter to it, and otherwise log %1$s on them"
+              .formatted(Json.quote(read.field()), Json.quote(other)),
+          read.span());
+    }
+  }
+
   private void checkIsCarried(Expr.FieldOf read, Position place) {
+    if (optional.contains(read.field()) && schema.isAbsent(read)) {
+      refuseIfMisnamed(read, place);
+    }
     if (isSure(emptyReads.isEmpty(read, place.scope(), place.filters()), read.span())) {
       found.add(
           "%s is read only on messages that never have %s%s"
