@@ -16,10 +16,12 @@ Nothing bounded a row, and an `OutOfMemoryError` in a command ended the leader's
 
 `Transaction` refuses any command or background step that would write a row of over 16 MiB. A request that runs out of heap fails by itself, and a block is never made of a part of a command's changes.
 
+`NightCheck` refuses a night with a question or failure that its batch does not have. A gate reads at most 16 MiB of nights. One that 3.0 has let grow beyond that is never decoded, excuses nothing, and is replaced if its gate is repeated.
+
 ## Test
 
-`BadRowsTest.aCommandThatWouldMakeARowTooLargeChangesNothing`, which fails without the fix.
+`BadRowsTest.aCommandThatWouldMakeARowTooLargeChangesNothing` and `NightCheckTest`, which fail without the fix.
 
 ## Cost
 
-A call that would pass the limit gets 503.
+A call that would pass the limit gets 503. If the only run with some failure is deleted between a gate and its night, the night gets 409, and the gate must be repeated.

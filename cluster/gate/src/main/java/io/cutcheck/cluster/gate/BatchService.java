@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The module's entry point: what batches have, what they declare, and their nights. */
 public final class BatchService {
@@ -230,15 +231,37 @@ public final class BatchService {
 
   /** Records the night of a {@link GateReport} that has been reported. */
   public RecordNight.Recorded record(Call call, String batch, String suite, Night night)
-      throws Unavailable {
+      throws Unavailable, InterruptedException {
     if (!night.batch().equals(batch)) {
       throw new GateProblem(400, "that night is not of the batch " + batch);
     }
-    RecordNight.Recorded recorded =
-        catalog.execute(new RecordNight(call, SuiteVersion.bareName(suite), night));
+    String bare = SuiteVersion.bareName(suite);
+    BatchHead.Find.Found found = catalog.read(new BatchHead.Find(batch, suite));
+    RecordNight.Recorded recorded = null;
+    if (found.head() != null && found.head().row().id() == night.batchId()) {
+      requireOwn(found, bare, night);
+      recorded = catalog.execute(new RecordNight(call, bare, night));
+    }
     if (recorded == null) {
       throw new GateProblem(409, "the batch " + batch + " has no line, or has been deleted since");
     }
     return recorded;
+  }
+
+  /** A gate may also judge a version that the batch was never asked. */
+  private void requireOwn(BatchHead.Find.Found found, String suite, Night night)
+      throws Unavailable, InterruptedException {
+    BatchHead batch = found.head();
+    for (BatchHead.Version version :
+        Stream.concat(Stream.ofNullable(found.version()), batch.versionsOf(suite).stream())
+            .toList()) {
+      if (NightCheck.isOf(night, digests.count(batch.row(), version, 0).failures())) {
+        return;
+      }
+    }
+    throw new GateProblem(
+        409,
+        "that night has questions or failures that the batch %s does not have now; repeat its gate"
+            .formatted(night.batch()));
   }
 }

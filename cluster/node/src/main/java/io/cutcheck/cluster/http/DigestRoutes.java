@@ -84,7 +84,7 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
         report.showing(shown(call, report.digest()), call.parameter("owner").orElse(null), site));
   }
 
-  private void record(HttpCall call) throws IOException {
+  private void record(HttpCall call) throws IOException, InterruptedException {
     Night night = call.json(Night.class, LARGEST_NIGHT);
     if (night == null) {
       throw new HttpProblem(400, "the body must be the night that GET .../gate has given");

@@ -1,10 +1,14 @@
 package io.cutcheck.cluster.catalog.gate;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Each line's nights of each suite, numbered in the order in which they were first recorded. */
@@ -17,16 +21,44 @@ public final class NightTable {
 
   private NightTable() {}
 
-  /** The latest first: those before the batch's own, or all if it has none. */
+  /**
+   * The latest first: those before the batch's own, or all if it has none. They end once they take
+   * as much as one row may.
+   */
   public static Stream<Night> before(Rows rows, String suite, String line, long batchId) {
     Long own = numberOf(rows, suite, line, batchId).map(number -> -number).orElse(null);
-    return NIGHTS.after(rows, own, suite, line).map(Table.Entry::value);
+    var left = new AtomicLong(Transaction.LARGEST_ROW_BYTES);
+    Key all = NIGHTS.key(suite, line);
+    return Stream.iterate(
+            next(rows, own == null ? all : all.with(own).end(), all),
+            Optional::isPresent,
+            last -> next(rows, last.get().key().end(), all))
+        .map(row -> row.get().value())
+        .takeWhile(json -> left.addAndGet(-json.length) >= 0)
+        .map(json -> CatalogCodec.read(json, Night.class));
+  }
+
+  private static Optional<Row> next(Rows rows, Key from, Key line) {
+    return rows.scan(from, line.end(), 1).stream().findFirst();
+  }
+
+  /** That of the line's last night, or zero. */
+  private static long lastNumber(Rows rows, String suite, String line) {
+    Key all = NIGHTS.key(suite, line);
+    return next(rows, all, all).map(row -> -(Long) row.key().parts().getLast()).orElse(0L);
+  }
+
+  /** One that 3.0 has let a client fill beyond any row's size counts as missing. */
+  private static Optional<Night> get(Rows rows, String suite, String line, long number) {
+    return Optional.ofNullable(rows.get(NIGHTS.key(suite, line, -number)))
+        .filter(json -> json.length <= Transaction.LARGEST_ROW_BYTES)
+        .map(json -> CatalogCodec.read(json, Night.class));
   }
 
   /** The night that the batch repeats, if an earlier batch of its name has recorded that. */
   public static Optional<Night> resent(Rows rows, String suite, String line, long batchId) {
     return numberOf(rows, suite, line, batchId)
-        .flatMap(number -> NIGHTS.get(rows, suite, line, -number))
+        .flatMap(number -> get(rows, suite, line, number))
         .filter(night -> night.batchId() != batchId);
   }
 
@@ -37,11 +69,12 @@ public final class NightTable {
         .get(rows, batchId, suite)
         .or(
             () ->
-                NIGHTS
-                    .scan(rows, suite, line)
-                    .findFirst()
-                    .filter(last -> last.value().batch().equals(name))
-                    .map(last -> -last.number(2)));
+                Optional.of(lastNumber(rows, suite, line))
+                    .filter(
+                        last ->
+                            get(rows, suite, line, last)
+                                .filter(it -> it.batch().equals(name))
+                                .isPresent()));
   }
 
   /** The batch's nights stay in their line. */
@@ -52,10 +85,8 @@ public final class NightTable {
   /** Appends it to the line, or adds it to the night that its batch has. Returns its number. */
   static long record(Transaction tx, String suite, String line, Night night) {
     Optional<Long> own = numberOf(tx, suite, line, night.batchId());
-    long number =
-        own.orElseGet(
-            () -> 1 - NIGHTS.scan(tx, suite, line).findFirst().map(it -> it.number(2)).orElse(0L));
-    Night all = NIGHTS.get(tx, suite, line, -number).map(old -> old.plus(night)).orElse(night);
+    long number = own.orElseGet(() -> 1 + lastNumber(tx, suite, line));
+    Night all = get(tx, suite, line, number).map(old -> old.plus(night)).orElse(night);
     NIGHTS.put(tx, all, suite, line, -number);
     NUMBERS.put(tx, number, night.batchId(), suite);
     return number;
