@@ -195,7 +195,7 @@ def _origin(run: str, logs: Path) -> str:
     """Where the run comes from, as `cutcheck submit` says it."""
     real = Path(os.path.realpath(logs))
     name = run[: len(run) - len(logs.name)] + real.name if logs.name and run.endswith(logs.name) else run
-    parts = (socket.gethostname(), 8), (f"{real.parent}/{name}", 12), ("", 4)
+    parts = (socket.gethostname(), 8), (f"{real.parent}/{name}", 12)
     return ".".join(hashlib.sha256(os.fsencode(text)).hexdigest()[:digits] for text, digits in parts)
 
 

@@ -179,7 +179,10 @@ class GateBrowserTest {
         "runs/hard/checks/"
             + cluster.api(0).get("/v1/batches/endless").json().at("/suites/0").asText();
     for (String place : List.of("batches/endless", check, check + "/q")) {
-      cluster.api(0).put("/v1/" + check, "").is(202);
+      cluster
+          .api(0)
+          .put("/v1/" + (place.startsWith("runs/") ? check : check.replace("runs/hard", place)), "")
+          .is(202);
       open(place);
       WebElement cancel = browser.find(".work button:not([hidden])");
       cancel.sendKeys("");

@@ -13,10 +13,12 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,30 @@ class RunIdentityTest {
       assertThat(gate(day, form, "--runs=2")).as("%s", form).isEqualTo(3);
     }
     assertThat(gate(day, run(day + "/seed-2", "."))).as("the same logs of another seed").isZero();
+  }
+
+  @Test
+  void itIsTheLogsThatMakeAnotherFormAndNeitherTheNameNorTheTar() throws Exception {
+    Path run = run("e/disk-copy", ".");
+    gate("e", run, "--runs=2");
+    try (var packed = new GZIPOutputStream(Files.newOutputStream(run.resolve("a.jsonl.gz")))) {
+      Files.copy(run.resolve("a.jsonl"), packed);
+    }
+    Files.delete(run.resolve("a.jsonl"));
+
+    assertThat(gate("e", Files.createSymbolicLink(run.resolveSibling("e-latest"), run)))
+        .isEqualTo(3);
+    assertThat(gate("e", run("e/disk-backup", "z"))).isZero();
+  }
+
+  @Test
+  void aTarMendsItsRejectionThoughItIsStoredAsItsFolder() throws Exception {
+    Path run = run("f/f-1", ".");
+    Path tar = Files.write(run.resolveSibling("f-1.tar"), Arrays.copyOf(tar(run), 540));
+    gate("f", tar);
+    assertThat(gate("f", run)).isEqualTo(2);
+
+    assertThat(gate("f", Files.write(tar, tar(run)))).isZero();
   }
 
   @Test

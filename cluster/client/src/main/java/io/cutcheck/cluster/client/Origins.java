@@ -23,7 +23,7 @@ final class Origins {
     String folder = real.getParent() + "/";
     return run.endsWith(file)
         ? of(MACHINE, folder + run.substring(0, run.length() - file.length()) + real.getFileName())
-        : UploadOrigin.hashed(MACHINE, folder + run, "");
+        : UploadOrigin.hashed(MACHINE, folder + run);
   }
 
   static UploadOrigin of(S3Location logs) {
@@ -31,8 +31,7 @@ final class Origins {
   }
 
   private static UploadOrigin of(String sender, String path) {
-    String place = RunCopies.stemOf(path);
-    return UploadOrigin.hashed(sender, place, path.substring(place.length()));
+    return UploadOrigin.hashed(sender, RunCopies.stemOf(path));
   }
 
   private static String machine() {

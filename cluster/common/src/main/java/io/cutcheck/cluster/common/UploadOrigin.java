@@ -6,17 +6,17 @@ import java.util.Optional;
 
 /**
  * Where a client has taken a run from. Its name does not tell: two shards may use one, and one run
- * may have two. All parts are short hashes.
+ * may have two. Clients send it as two short hashes.
  *
  * @param sender the machine
  * @param place the run's path, with links followed, and without what only tells its form
- * @param form that ending, such as {@code .tar}
+ * @param name the one that the upload came under, if it is stored as another; else null
  */
-public record UploadOrigin(String sender, String place, String form) {
-  public static final String RULE = "\\w{1,32}\\.\\w{1,32}\\.\\w{1,32}";
+public record UploadOrigin(String sender, String place, String name) {
+  public static final String RULE = "\\w{1,32}\\.\\w{1,32}";
 
-  public static UploadOrigin hashed(String sender, String place, String form) {
-    return new UploadOrigin(hash(sender, 8), hash(place, 12), hash(form, 4));
+  public static UploadOrigin hashed(String sender, String place) {
+    return new UploadOrigin(hash(sender, 8), hash(place, 12), null);
   }
 
   /** The other way from {@link #toString}. */
@@ -24,7 +24,11 @@ public record UploadOrigin(String sender, String place, String form) {
     return Optional.of(text)
         .filter(it -> it.matches(RULE))
         .map(it -> it.split("\\."))
-        .map(parts -> new UploadOrigin(parts[0], parts[1], parts[2]));
+        .map(parts -> new UploadOrigin(parts[0], parts[1], null));
+  }
+
+  public UploadOrigin sentAs(String run) {
+    return new UploadOrigin(sender, place, run);
   }
 
   /** Whether this may be that run again, mended or packed. */
@@ -38,6 +42,6 @@ public record UploadOrigin(String sender, String place, String form) {
 
   @Override
   public String toString() {
-    return String.join(".", sender, place, form);
+    return String.join(".", sender, place);
   }
 }

@@ -94,11 +94,18 @@ record UploadCall(
   }
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
-      throws IOException {
-    UploadTargets.Place place = !usual.dependsOnTar() ? usual : usual.forTar(tar.blob().hash());
+      throws IOException, InterruptedException {
+    if (usual.neighbour() instanceof RunRow same && intake.hasLogsOf(tar, same)) {
+      return arrived(sent.from(sent.origin().sentAs(usual.name())), same.name(), same, tar);
+    }
+    UploadTargets.Place place = usual.dependsOnTar() ? usual.forTar(tar.blob().hash()) : usual;
+    return arrived(sent, place.name(), place.run(), tar);
+  }
+
+  private ArrivedUpload arrived(Call sent, String name, RunRow found, ReceivedUpload tar) {
     long nonce = ThreadLocalRandom.current().nextLong();
     return new ArrivedUpload(
-        new UploadRequest(sent, place.name(), suite, batch, tags, nonce, null), place.run(), tar);
+        new UploadRequest(sent, name, suite, batch, tags, nonce, null), found, tar);
   }
 
   /** An acknowledgement, with the body that tells of it. */

@@ -1,13 +1,16 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +63,24 @@ public final class UploadIntake {
     List<String> batches = uploads.stream().map(it -> it.request().batch()).toList();
     return batches.stream()
         .anyMatch(it -> it != null && Collections.frequency(batches, it) >= BURST);
+  }
+
+  /** Logs that this node can't read for their size may be the run's. A larger one will tell. */
+  public boolean hasLogsOf(ReceivedUpload tar, RunRow run)
+      throws IOException, InterruptedException {
+    try {
+      return tar.blob().equals(run.facts().tar())
+          || !run.isLost()
+              && tar.hashed()
+                  .<Boolean, RejectedRun, InterruptedException>read(
+                      file ->
+                          pipeline
+                              .validator()
+                              .alone()
+                              .sameLogs(TraceLoader.logs(run.name(), file), run));
+    } catch (RejectedRun e) {
+      return UploadReceipt.rejected(run.name(), e).isTooLarge();
+    }
   }
 
   /** Takes it, if it is small, with whatever else arrives just now. */

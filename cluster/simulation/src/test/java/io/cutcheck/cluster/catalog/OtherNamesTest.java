@@ -3,11 +3,14 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.NameRule;
 import java.util.List;
 import java.util.Map;
@@ -127,5 +130,24 @@ class OtherNamesTest {
     client.run(new DeleteRun(client.now(), "r"));
 
     assertThat(counts()).isEqualTo(new BatchRow.Counts(1, 1, 0, 0));
+  }
+
+  @Test
+  void aPinnedRunThatTakesItsPlaceKeepsItsOwnVerdicts() {
+    client.run(client.upload("r", "b"));
+    client.run(client.publish(client.checks().getFirst(), "hh"));
+    client.run(new Pin(client.now(), "r", true));
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
+    client.run(client.upload("r@b", "fixed", "b", SuiteChoice.of("s"), Map.of()));
+    client.run(client.publish(client.checks().getLast(), "nn"));
+    client.pass(Client.RETENTION.plusMinutes(1));
+
+    client.run(client.upload("r", "logs", "b", null, Map.of()));
+
+    assertThat(
+            client.catalog.<List<ResultRow>>inspect(
+                rows -> ResultTable.RESULTS.values(rows).toList()))
+        .map(it -> it.run() + " " + it.results().statuses())
+        .containsExactly("r hh");
   }
 }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.team.TokenRow;
@@ -66,13 +67,22 @@ class SharedRunsTest {
   void aCheckThatVersion3WroteIsWantedByEveryBatchThatFollowsIt() {
     client.run(client.upload("r", "night"));
     client.run(client.upload("r", "pull"));
-    CheckRow check = client.checks().getFirst();
-    ObjectNode json = CatalogCodec.MAPPER.valueToTree(check);
-    client.overwrite(CheckTable.key(check.id()), json.without("wishes").toString());
+    dropWishes();
 
     cancel("pull");
     assertThat(statuses()).isEqualTo("rr");
     cancel("night");
+    assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void oneOfAPinnedRunIsWantedByItsDeletedBatch() {
+    client.run(client.upload("r", "b"));
+    client.run(new Pin(client.now(), "r", true));
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
+    dropWishes();
+
+    cancel("b");
     assertThat(statuses()).isEqualTo("cc");
   }
 
@@ -120,5 +130,11 @@ class SharedRunsTest {
     long id = client.batch("pay-1").orElseThrow().id();
     assertThat(client.catalog.<List<String>>inspect(rows -> BatchTable.versions(rows, id).toList()))
         .containsExactly("s@v1");
+  }
+
+  private void dropWishes() {
+    CheckRow check = client.checks().getFirst();
+    ObjectNode json = CatalogCodec.MAPPER.valueToTree(check);
+    client.overwrite(CheckTable.key(check.id()), json.without("wishes").toString());
   }
 }

@@ -55,14 +55,6 @@ public record MemberRow(
     return Stream.of(tarHash, sent.tarHash).filter(Objects::nonNull);
   }
 
-  /**
-   * For an upload from the same place. In another form it is a copy, whatever its tar. In the same
-   * form it may be a later run that was written there.
-   */
-  public boolean hasOtherFormThan(UploadOrigin origin) {
-    return !sent.origin.form().equals(origin.form());
-  }
-
   MemberRow afterExpiry() {
     return new MemberRow(run, runId, tarHash, events, true, setAt, tags, warnings, sent);
   }

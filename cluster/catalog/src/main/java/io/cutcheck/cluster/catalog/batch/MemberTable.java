@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.common.UploadOrigin;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ public final class MemberTable {
     BatchRow row = BatchTable.require(tx, batch);
     KeptRuns.remove(tx, batch, run.name());
     Optional<MemberRow> own = MEMBERS.get(tx, row.id(), run.name());
-    List<MemberRow> twins = own.isPresent() ? List.of() : twins(tx, row, upload);
+    List<MemberRow> twins = own.isPresent() ? List.of() : twins(tx, row, run, upload);
     MemberRow old =
         own.or(() -> twins.stream().filter(MemberRow::expired).findFirst()).orElse(null);
     String hash = run.facts().tar().hash();
@@ -91,20 +92,22 @@ public final class MemberTable {
    * The members that are this run under another name. The upload is late if one has joined
    * meanwhile, since that name would have been chosen.
    */
-  private static List<MemberRow> twins(Transaction tx, BatchRow batch, RunUpload upload) {
-    UploadOrigin origin = upload.call().origin();
-    List<MemberRow> twins =
-        Stream.concat(
-                OtherNames.in(tx, MEMBERS, batch, upload.run())
-                    .flatMap(name -> MEMBERS.get(tx, batch.id(), name).stream()),
-                from(tx, batch.id(), origin)
-                    .filter(
-                        it ->
-                            it.hasOtherFormThan(origin)
-                                || it.tars().anyMatch(upload.receivedHash()::equals))
-                    .stream())
-            .toList();
-    twins.forEach(twin -> upload.call().set(tx, twin.setAt(), true, "the run " + twin.run()));
+  private static List<MemberRow> twins(
+      Transaction tx, BatchRow batch, RunRow run, RunUpload upload) {
+    var twins = new ArrayList<MemberRow>();
+    OtherNames.in(tx, MEMBERS, batch, upload.run())
+        .forEach(name -> MEMBERS.get(tx, batch.id(), name).ifPresent(twins::add));
+    Optional<MemberRow> neighbour = from(tx, batch.id(), upload.call().origin());
+    Stream.concat(twins.stream(), neighbour.stream())
+        .forEach(it -> upload.call().set(tx, it.setAt(), true, "the run " + it.run()));
+    // The node has compared the logs of one that is stored. Of another only its size is left.
+    neighbour
+        .filter(
+            it ->
+                it.expired()
+                    ? it.events() == run.facts().events()
+                    : it.tars().anyMatch(upload.receivedHash()::equals))
+        .ifPresent(twins::add);
     return twins;
   }
 
@@ -112,8 +115,7 @@ public final class MemberTable {
   public static Optional<MemberRow> from(Rows rows, long batchId, UploadOrigin origin) {
     return Optional.ofNullable(origin)
         .flatMap(it -> BY_PLACE.get(rows, batchId, it.place()))
-        .flatMap(name -> MEMBERS.get(rows, batchId, name))
-        .filter(member -> member.sent().origin() != null);
+        .flatMap(name -> MEMBERS.get(rows, batchId, name));
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {

@@ -72,7 +72,9 @@ public final class Rejections {
     var own = List.of(upload.run(), again(upload.run()));
     var labels = new ArrayList<>(own);
     labels.add(ofLogs(upload.receivedHash()));
-    OtherNames.in(tx, REJECTIONS, batch, upload.run())
+    Stream.concat(
+            OtherNames.in(tx, REJECTIONS, batch, upload.run()),
+            Optional.ofNullable(upload.call().origin()).map(UploadOrigin::name).stream())
         .filter(alias -> !MemberTable.MEMBERS.has(tx, batch.id(), alias))
         .forEach(labels::add);
     var unmended = new ArrayList<Rejection>();

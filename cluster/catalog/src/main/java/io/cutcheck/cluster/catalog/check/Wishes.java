@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -28,9 +29,14 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
     var wish = new Setting<>(!last.value(), last.at());
     var all = new TreeMap<String, Setting<Boolean>>();
     run.batches().stream()
-        .filter(batch -> wish.value() && ResultTable.hasAsked(rows, batch, check.id()))
+        .filter(batch -> wish.value() && follows(rows, batch, check.id()))
         .forEach(batch -> all.put(batch, wish));
     return all.isEmpty() ? NONE.with(THE_RUN, wish) : new Wishes(all);
+  }
+
+  /** Whether the batch has asked for the check, or may have before it was deleted. */
+  public static boolean follows(Rows rows, String batch, CheckId check) {
+    return KeptRuns.KEPT.has(rows, batch, check.run()) || ResultTable.hasAsked(rows, batch, check);
   }
 
   boolean has(String asker) {

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
-import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.OtherNames;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -47,14 +46,17 @@ public record UploadTargets(
    * @param otherwise the free name that is to be used unless the upload is that run's very tar; or
    *     null
    * @param byTar the places of further tars that are stored already, by their hashes
+   * @param neighbour the batch's run from the same place, which the upload is if it has its logs;
+   *     or null
    */
-  public record Place(String name, RunRow run, String otherwise, Map<String, Place> byTar) {
+  public record Place(
+      String name, RunRow run, String otherwise, Map<String, Place> byTar, RunRow neighbour) {
     public Place {
       byTar = byTar == null ? Map.of() : byTar;
     }
 
     static Place of(Rows rows, String name) {
-      return new Place(name, RunTable.RUNS.get(rows, name).orElse(null), null, null);
+      return new Place(name, RunTable.RUNS.get(rows, name).orElse(null), null, null, null);
     }
 
     public boolean dependsOnTar() {
@@ -66,7 +68,7 @@ public record UploadTargets(
           hash,
           otherwise == null || run.facts().tar().hash().equals(hash)
               ? this
-              : new Place(otherwise, null, null, null));
+              : new Place(otherwise, null, null, null, null));
     }
   }
 
@@ -95,17 +97,12 @@ public record UploadTargets(
       return Place.of(rows, qualified);
     }
     var byTar = new HashMap<String, Place>();
-    UploadOrigin origin = origins.get(name);
-    if (row.flatMap(it -> MemberTable.from(rows, it.id(), origin)).orElse(null)
-            instanceof MemberRow twin
-        && !twin.expired()) {
-      if (twin.hasOtherFormThan(origin)) {
-        return Place.of(rows, twin.run());
-      }
-      twin.tars().forEach(tar -> byTar.put(tar, Place.of(rows, twin.run())));
-    }
+    RunRow neighbour =
+        row.flatMap(it -> MemberTable.from(rows, it.id(), origins.get(name)))
+            .flatMap(member -> RunTable.find(rows, member.run(), member.runId()))
+            .orElse(null);
     return new Place(
-        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar);
+        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar, neighbour);
   }
 
   /**

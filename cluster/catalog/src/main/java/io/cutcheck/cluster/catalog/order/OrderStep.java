@@ -127,10 +127,7 @@ final class OrderStep {
     List<CheckRow> checks =
         CheckTable.ofSuite(tx, run.id(), SuiteVersion.bareName(order.suite()))
             .filter(check -> isNamed(check.id().name()))
-            .filter(
-                check ->
-                    KeptRuns.KEPT.has(tx, order.batch(), run.name())
-                        || ResultTable.hasAsked(tx, order.batch(), check.id()))
+            .filter(check -> Wishes.follows(tx, order.batch(), check.id()))
             .toList();
     for (CheckRow check : checks) {
       if (!check.isFinal()

@@ -34,7 +34,8 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
       boolean changes = row != null && !row.deleting();
       long lastSet = changes ? Math.max(row.setAt(), Absences.at(tx, key)) : 0;
       call.set(tx, lastSet, changes, "the batch " + batch);
-      call.giveUp(tx, key, changes && !row.deleted(), "the batch " + batch);
+      boolean isBack = changes && (!row.deleted() || row.setAt() > Absences.at(tx, key));
+      call.giveUp(tx, key, isBack, "the batch " + batch);
       Absences.note(tx, key);
     } else {
       call.set(tx, Absences.at(tx, key), row != null, "the batch " + batch);

@@ -109,12 +109,14 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
   /** A member that had expired is asked again whatever its batch had asked of it. */
   private void join(Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, RunRow old) {
     long batchId = BatchTable.open(tx, upload.call(), upload.batch(), upload.time()).id();
+    boolean wasIn =
+        MemberTable.MEMBERS.get(tx, batchId, run.name()).filter(it -> !it.expired()).isPresent();
     MemberTable.join(tx, run, upload);
     Rejections.mend(tx, upload);
     if (suite != null) {
       BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
     }
-    if (old == null || !old.batches().contains(upload.batch())) {
+    if (!wasIn) {
       for (String version : ResultTable.versions(tx, batchId)) {
         if (ResultTable.RESULTS.has(tx, batchId, version, run.name())) {
           ask(tx, upload, run, SuiteTable.resolve(tx, version).orElseThrow(), old == null);
