@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.catalog.team.Announce;
+import io.cutcheck.cluster.catalog.team.BatchEnds;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -59,6 +60,9 @@ public final class BatchTable {
         erase(tx, batch);
       }
       batch = BatchRow.empty(name, ClusterState.newId(tx), time, 0).plus(0, 0, 0, kept);
+    }
+    if (batch.declared().runs().value() != null) {
+      BatchEnds.await(tx, batch, false); // A hook may have been added since it declared that.
     }
     return put(tx, batch.sent(block, ClusterState.clock(tx)));
   }

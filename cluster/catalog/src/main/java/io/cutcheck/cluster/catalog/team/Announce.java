@@ -18,7 +18,7 @@ public record Announce(String batch, long batchId, List<HookEvent> events, boole
   /** In one command. */
   public static final int MOST_EVENTS = 16;
 
-  /** By the batch's id, and the event's type and subject. */
+  /** By the batch's id, and the event's type and subject. For its end, the subject is the hook. */
   static final Table<Boolean> ANNOUNCED = new Table<>("announced", Boolean.class);
 
   @Override
@@ -29,7 +29,12 @@ public record Announce(String batch, long batchId, List<HookEvent> events, boole
     }
     List<HookRow> hooks = HookRow.ROWS.all(tx);
     for (HookEvent event : events) {
-      if (!ANNOUNCED.has(tx, batchId, event.type(), event.subject())) {
+      if (HookEvent.BATCH_ENDED.equals(event.type())) {
+        for (HookRow hook : BatchEnds.untold(tx, row)) {
+          ANNOUNCED.put(tx, true, batchId, event.type(), hook.name());
+          Outbox.add(tx, hook.name(), event);
+        }
+      } else if (!ANNOUNCED.has(tx, batchId, event.type(), event.subject())) {
         ANNOUNCED.put(tx, true, batchId, event.type(), event.subject());
         hooks.stream()
             .filter(hook -> hook.wants(event.type(), row))

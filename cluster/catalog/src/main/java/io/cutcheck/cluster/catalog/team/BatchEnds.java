@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.batch.Totals;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Some of the batches that have ended, and that a hook has yet to be told of. A batch has ended
@@ -34,12 +35,24 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
 
   /** Watches for the batch's end from now on, if a hook wants it and has not had it. */
   public static void await(Transaction tx, BatchRow batch, boolean gated) {
-    if (Announce.ANNOUNCED.hasAny(tx, batch.id(), HookEvent.BATCH_ENDED)) {
-      AWAITED.delete(tx, batch.id());
-    } else if (HookRow.ROWS.all(tx).stream()
-        .anyMatch(it -> it.wants(HookEvent.BATCH_ENDED, batch))) {
+    if (untold(tx, batch).isEmpty()) {
+      AWAITED.get(tx, batch.id()).ifPresent(_ -> AWAITED.delete(tx, batch.id()));
+    } else {
       AWAITED.put(tx, gated || AWAITED.get(tx, batch.id()).orElse(false), batch.id());
     }
+  }
+
+  /** The hooks that want its end, and have not had it. Where 3.0 has told any, it names none. */
+  static List<HookRow> untold(Rows rows, BatchRow batch) {
+    Predicate<String> isTold =
+        hook -> Announce.ANNOUNCED.has(rows, batch.id(), HookEvent.BATCH_ENDED, hook);
+    return HookRow.ROWS.all(rows).stream()
+        .filter(
+            it ->
+                it.wants(HookEvent.BATCH_ENDED, batch)
+                    && !isTold.test(it.name())
+                    && !isTold.test(""))
+        .toList();
   }
 
   @Override
