@@ -215,6 +215,8 @@ def _pack(tar, folder, name, above):
                 raise OSError(f"{entry} is no file")
         elif entry.is_symlink() and (not entry.exists() or entry.resolve() in above):
             continue
+        elif entry.is_file() and any(log.exists() and entry.samefile(log) for log in folder.glob("*.jsonl*")):
+            continue  # Its copy would count as a further log.
         tar.add(entry, f"{name}/{entry.name}", recursive=False)
         if entry.is_dir():
             _pack(tar, entry, f"{name}/{entry.name}", above | {entry.resolve()})

@@ -88,6 +88,7 @@ def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypat
         run.process("a").set(leader=True)
     (run.folder / "dangling").symlink_to("nowhere")
     (run.folder / "latest").symlink_to(".")
+    (run.folder / "newest").symlink_to("a.jsonl")
     (run.folder / "all").symlink_to("..")
     client = Client([node["url"] for node in nodes])
     client.upload("r", run.folder)

@@ -40,8 +40,16 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
   /** The same for a file with {@link StrayLogs}. Every version rejects a log that lies so deep. */
   static final String STRAY = "/has unread logs.jsonl";
 
+  /** That of a link equals its target's. */
   interface Content {
     InputStream open() throws IOException;
+  }
+
+  private record LocalFile(Path real) implements Content {
+    @Override
+    public InputStream open() throws IOException {
+      return Files.newInputStream(real);
+    }
   }
 
   /**
@@ -108,7 +116,7 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     for (Path above = folder.toRealPath(); above != null; above = above.getParent()) {
       seen.add(above);
     }
-    list(folder, "", entries, seen);
+    list(folder.toRealPath(), "", entries, seen);
     return of(entries, null);
   }
 
@@ -124,7 +132,11 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
                 : Files.isDirectory(child);
         boolean isFile = Files.isRegularFile(child);
         if (isFile && (matters(path) || Files.isReadable(child))) {
-          entries.add(new Entry(path, Files.size(child), () -> Files.newInputStream(child)));
+          entries.add(
+              new Entry(
+                  path,
+                  Files.size(child),
+                  new LocalFile(Files.isSymbolicLink(child) ? child.toRealPath() : child)));
         } else if (isFolder && Files.isReadable(child)) {
           subfolders.put(path + "/", child);
           if (prefix.isEmpty() && isNameOfAPart(path)) {

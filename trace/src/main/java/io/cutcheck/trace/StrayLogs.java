@@ -6,8 +6,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveInputStream;
@@ -32,6 +34,7 @@ final class StrayLogs {
   private static final int MOST_HEADER_BYTES = 16 << 20;
 
   private final Map<String, Archive.Entry> logsByProcess = new HashMap<>();
+  private final Set<Archive.Content> read = new HashSet<>();
   private final Runnable progressHook;
   private long bytesLeft = FREE_BYTES;
 
@@ -40,6 +43,7 @@ final class StrayLogs {
     for (Archive.Entry entry : run.entries()) {
       if (Compression.of(entry.name()) instanceof Compression kind && entry.content() != null) {
         logsByProcess.put(kind.processOf(entry.name()), entry);
+        read.add(entry.content());
       }
     }
   }
@@ -67,7 +71,7 @@ final class StrayLogs {
   }
 
   private boolean isStray(Archive.Entry file) {
-    if (file.content() == null || isBackup(file)) {
+    if (file.content() == null || read.contains(file.content()) || isBackup(file)) {
       return false;
     }
     bytesLeft += MOST_EXPANSION * file.size();

@@ -114,6 +114,14 @@ class StrayLogsTest {
     }
   }
 
+  @Test
+  void aLinkToALogAndTheTargetOfOneAreNoFurtherLogs() throws Exception {
+    Files.createSymbolicLink(scratch.resolve("a.jsonl"), Files.write(scratch.resolve("raw"), LOG));
+    Files.createSymbolicLink(scratch.resolve("latest"), Path.of("a.jsonl"));
+
+    assertThat(Traces.read(RunSource.of(scratch)).processNames()).containsExactly("a");
+  }
+
   private List<RunSource> everyFormOfARunWith(String name, byte[] content) throws Exception {
     Map<String, byte[]> files = Map.of("r/a.jsonl", LOG, "r/" + name, content);
     for (var file : files.entrySet()) {
