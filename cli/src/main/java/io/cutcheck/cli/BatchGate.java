@@ -102,7 +102,10 @@ final class BatchGate {
     var answer = new GateAnswer(client.read(suite, Reference.NONE));
     // Other shards may still come, unless it was stopped. To have checked nothing is no pass.
     boolean hasRuns = answer.digest().path("runs").asInt() > 0;
-    exit.add(answer.isOnlyShort() && hasRuns && !answer.isStopped() ? ExitCode.OK : answer.code());
+    exit.add(
+        answer.isOnlyShort() && hasRuns && !answer.isStopped() && answer.hasReachedAll()
+            ? ExitCode.OK
+            : answer.code());
     exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
     answer.shortfall().ifPresent(this::say);

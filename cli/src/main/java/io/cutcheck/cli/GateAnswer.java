@@ -82,6 +82,15 @@ final class GateAnswer {
     return where("queries", "unreached").map(row -> row.path("name").asText()).toList();
   }
 
+  /** Whether each question that is expected to hold sometimes has held in some run. */
+  boolean hasReachedAll() {
+    return digest()
+        .path("queries")
+        .valueStream()
+        .filter(row -> "sometimes".equals(row.path("expect").asText()))
+        .allMatch(row -> row.at("/counts/held").asInt() > 0);
+  }
+
   List<JsonNode> alarmingIssues() {
     return where("issues", "alarming").toList();
   }

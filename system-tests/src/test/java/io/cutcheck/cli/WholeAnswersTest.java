@@ -89,6 +89,18 @@ class WholeAnswersTest {
   }
 
   @Test
+  void whatAShortBatchHasNotReachedIsUndecidedWithoutTheGateToo() throws IOException {
+    Files.writeString(
+        folder.resolve("some.toml"),
+        "[x]\nquery = 'possibly any(p.x for p in procs)'\nexpect = 'sometimes'\n");
+    team("some").submit("mon", ".", "--runs=3");
+
+    assertThat(team("some").submit("mon", "").exit()).isEqualTo(3);
+    team("some").submit("mon", "x");
+    assertThat(team("some").submit("mon", "").exit()).isZero();
+  }
+
+  @Test
   void everyIssueIsNamedAndCounted() throws IOException {
     var suite = new StringBuilder();
     var runs = new ArrayList<Path>();

@@ -84,9 +84,11 @@ final class LineMutes {
     return rates.containsKey(print);
   }
 
-  /** For each mute, its fingerprints of this question. */
+  /** Each mute's fingerprints of this question, and then those of all mutes. */
   List<List<Fingerprint>> of(String question) {
-    return byQuestion.getOrDefault(question, List.of());
+    var groups = new ArrayList<>(byQuestion.getOrDefault(question, List.of()));
+    groups.add(groups.stream().flatMap(List::stream).toList());
+    return groups;
   }
 
   /** Of some muted failures of one question together. It is as sure as the least sure of them. */

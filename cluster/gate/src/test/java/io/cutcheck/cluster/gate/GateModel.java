@@ -64,17 +64,17 @@ record GateModel(
       Set<Fingerprint> quiet = where(group, unmuted.and(it -> !news.contains(it)));
       news.addAll(isNews(now, question, quiet) ? where(quiet, now.failing::containsKey) : Set.of());
     }
-    for (Map<Fingerprint, ModelRate> mute : mutes) {
-      Set<Fingerprint> its = where(mute.keySet(), ours);
-      excused.addAll(its);
-      its.forEach(it -> holdToMute(now, question, Set.of(it), mute, news, excused));
-      holdToMute(
-          now,
-          question,
-          where(its, it -> excused.contains(it) || !news.contains(it)),
-          mute,
-          news,
-          excused);
+    var rates = new HashMap<Fingerprint, ModelRate>();
+    mutes.forEach(rates::putAll);
+    Set<Fingerprint> muted = where(rates.keySet(), ours);
+    excused.addAll(muted);
+    // Likewise each muted one alone; then those of one mute; then all.
+    var mutedGroups = new ArrayList<>(muted.stream().map(Set::of).toList());
+    mutes.forEach(mute -> mutedGroups.add(where(mute.keySet(), ours)));
+    mutedGroups.add(muted);
+    for (Set<Fingerprint> group : mutedGroups) {
+      Set<Fingerprint> quiet = where(group, it -> excused.contains(it) || !news.contains(it));
+      holdToMute(now, question, quiet, rates, news, excused);
     }
     for (Set<Fingerprint> merge : merges) {
       Set<Fingerprint> its = where(merge, ours.and(reported.or(unmuted)));

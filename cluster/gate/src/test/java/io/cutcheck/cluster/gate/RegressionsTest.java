@@ -73,6 +73,17 @@ class RegressionsTest {
   }
 
   @Test
+  void orOverTenIssuesThatAreEachMuted() throws Exception {
+    for (int ways = 1; ways <= 10; ways++) {
+      gate(MAIN, 100, IntStream.generate(() -> 1).limit(ways).toArray());
+      mute(ways - 1);
+    }
+
+    assertThat(gate(MAIN, 100, IntStream.generate(() -> 6).limit(10).toArray())).isOne();
+    assertThat(gate(MAIN, 100, IntStream.generate(() -> 6).limit(10).toArray())).isZero();
+  }
+
+  @Test
   void aBugIsBackThoughAnotherOfItsIssueCameBackFirst() throws Exception {
     gate(MAIN, 40, 8, 8);
     nights(10, 40);

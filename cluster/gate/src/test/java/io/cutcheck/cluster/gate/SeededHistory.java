@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /** Does the same to the real gate, on a catalog in memory, and to the {@link GateModel}. */
@@ -30,7 +31,7 @@ final class SeededHistory {
   private final Map<String, Map<String, Recorded>> lines = new HashMap<>();
 
   /** By issue and line. */
-  private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new HashMap<>();
+  private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new TreeMap<>();
 
   /** By the issue that was merged. */
   private final Map<String, Set<Fingerprint>> merges = new HashMap<>();
