@@ -178,3 +178,16 @@ Model-reviewed too, by somebody who wrote none of these changes.
 | `VerdictPublisherTest`'s lost witness | stricter about final verdicts. But such a `held` has no witness, which is now [a stated limit](../docs/promises.md#what-is-not-promised) |
 | `SimulatedNight`'s rate of repair | it follows the default, with the same limits on waits |
 | the upgrade's meant differences, for a deleted batch's pinned run | narrow: one version, one batch and three keys. But it takes any new value, and so would not notice if that run counted again. `TreeImportTest` asserts that it is no member |
+
+## Tests that the gate's new rule has changed
+
+Nobody else has checked these yet.
+
+| test | change |
+| --- | --- |
+| `MonthsOfNightsTest` | **laxer about false alarms**: by chance from 1 to 6 a month, and for new fingerprints from a thirtieth of the gates to a sixth. A returned bug's other fingerprints now count among the latter. [That is the rule's cost](nights-by-fingerprint.md). Its limits on misses stay, and it has a harder workload too |
+| `NightComparisonTest`'s same bugs with new seeds | **laxer**: it no longer counts alarms for fingerprints that no night has. With them it has 32 in 170 nights, and allowed 4 |
+| its two cases of rare variants | a variant is alarming, and has one run beside ten, not two |
+| `GateRuleTest` | 18 runs on a line of 20 are short. An old mute with no earlier batch excuses nothing |
+| `GateBrowserTest`, `ReadOnlyGateBrowserTest` | "not excused" for "new or back". What was asked on the page counts only once it is gated |
+| `AcrossNightsTest`'s fixed seed | its rejected run has the name of the earlier batch's. One with no namesake has a case of its own |
