@@ -21,7 +21,7 @@ and exits 0 only if they are too few to have confirmed a block. A start after a 
 ## Test
 
 `DiskRecoveryTest.aLogThatEndsInDamageCannotTellWhatFollowsButStopsNoStartFromItsHead` and `RebuildTest.blankMembersCannotTellThatTheyNeverStoodInForTheHolders`.
-Two older cases of `RebuildTest`, and `LogHistory`, rebuilt without force after three disks of five were emptied. They now force there, and hold the result against the same calls.
+Two older cases of `RebuildTest`, `LogHistory` and `LogProcessesTest` rebuilt without force after three disks of five were emptied. They now force there, and hold the result against the same calls.
 
 ## Cost
 

@@ -94,7 +94,9 @@ class LogProcessesTest {
         int asked = node;
         nodes.await(() -> refusal(asked), why -> why.contains("cluster rebuild"));
       }
-      assertThat(nodes.get(4, "rebuild", RebuildResult.class).changed()).isTrue();
+      // Blank keepers can't tell that they never stood in for the holders.
+      String rebuild = blank ? "rebuild?force=1" : "rebuild";
+      assertThat(nodes.get(4, rebuild, RebuildResult.class).changed()).isTrue();
       requireAll(0);
       assertThat(nodes.get(1, "rebuild", RebuildResult.class).changed()).isFalse();
     }
