@@ -56,7 +56,7 @@ private final Migration migration;
     peers = new Peers(network.membersFor(coordination), transport, tasks);
     var terms = new StoreSettings(3, Duration.ofDays(14), Duration.ofSeconds(10), 0);
     migration = new Migration(data, 3, terms.retention(), Optional.empty(), coordination.curator(), null, peers, tasks);
-    log = CatalogService.start(data, peers, coordination, tasks, Optional.empty(), 3, migration, List::of);
+    log = CatalogService.start(data, peers, coordination, tasks, Optional.empty(), migration, List::of);
     catalog = log.catalog();
     store = RunStore.open(data, terms, Optional.empty(), catalog, peers, tasks);
     var metrics = new SimpleMeterRegistry();

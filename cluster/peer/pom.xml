@@ -15,6 +15,11 @@
       <artifactId>cutcheck-common</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
       <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-security</artifactId>
     </dependency>

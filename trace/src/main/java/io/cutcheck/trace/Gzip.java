@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -14,5 +15,29 @@ public final class Gzip {
         .setInputStream(compressed)
         .setDecompressConcatenated(true)
         .get();
+  }
+
+  /** The same, but zeros may follow the last member, as bsdtar writes them to a pipe. */
+  public static InputStream openPadded(BufferedInputStream compressed) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(compressed)
+        .setDecompressConcatenated(true)
+        .setOnMemberEnd(_ -> skipPadding(compressed))
+        .get();
+  }
+
+  private static void skipPadding(BufferedInputStream in) throws IOException {
+    in.mark(1);
+    int next = in.read();
+    if (next != 0) {
+      in.reset();
+      return;
+    }
+    while (next == 0) {
+      next = in.read();
+    }
+    if (next > 0) {
+      throw new IOException("there are zeros between gzip members");
+    }
   }
 }

@@ -107,7 +107,6 @@ public final class Node implements AutoCloseable {
                   coordination,
                   tasks,
                   bucket,
-                  settings.store().copies(),
                   migration,
                   this::ownersOfRuns));
       catalog = log.catalog();

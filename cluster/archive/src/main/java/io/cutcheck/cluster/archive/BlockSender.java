@@ -142,7 +142,7 @@ final class BlockSender {
     private void sendToSpares() {
       List<Member> rest =
           choice.ranking(listed).stream().filter(node -> !asked.contains(node.id())).toList();
-      choice.spread(rest).limit(SPARES_AT_ONCE).forEach(this::send);
+      choice.spread(rest, SPARES_AT_ONCE).forEach(this::send);
     }
 
     private void send(Member node) {

@@ -61,7 +61,7 @@ public final class DiskArchive implements LogArchive {
   }
 
   /** Reads the folder's log through, and needs no other node for that. */
-  public static DiskArchive open(Path folder, int copies, Peers peers, BackgroundTasks tasks)
+  public static DiskArchive open(Path folder, Peers peers, BackgroundTasks tasks)
       throws IOException {
     var archive = new DiskArchive(folder, peers, tasks);
     tasks.once("noting this node's id", archive.own::noteName);
@@ -301,7 +301,7 @@ public final class DiskArchive implements LogArchive {
             .toList();
     List<Member> wanted = choice.wanted(listed);
     return complete.size() < Math.max(listed.size(), wanted.size())
-        || choice.machines(complete) < choice.machines(wanted);
+        || choice.lieCloserThan(complete, wanted);
   }
 
   @Override

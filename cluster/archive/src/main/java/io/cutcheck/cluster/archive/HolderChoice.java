@@ -3,6 +3,7 @@ package io.cutcheck.cluster.archive;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,9 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Says which nodes should be holders, and when enough of them have a thing. */
 final class HolderChoice {
@@ -62,7 +61,7 @@ final class HolderChoice {
         .toList();
   }
 
-  /** Up to three storing nodes, which share a machine only if there are too few machines. */
+  /** Up to three storing nodes, which share a machine or a zone only if there are too few. */
   List<Member> wanted(List<String> listed) {
     // Lists that have not changed are the same objects, so this compares nothing for each node.
     var grounds = new Grounds(holders.all(), peers.workers(), listed, avoided());
@@ -83,15 +82,18 @@ final class HolderChoice {
     Set<String> storing = storing();
     List<Member> ranking = ranking(listed);
     List<Member> fit = ranking.stream().filter(node -> storing.contains(node.id())).toList();
-    return spread(fit.isEmpty() ? ranking : fit).limit(HOLDERS).toList();
+    return spread(fit.isEmpty() ? ranking : fit, HOLDERS);
   }
 
-  /** The same nodes, with each machine's first before any machine's second. */
-  Stream<Member> spread(List<Member> nodes) {
-    Function<Member, String> machine = holders.machine();
-    var seen = new HashSet<String>();
-    List<Member> firsts = nodes.stream().filter(node -> seen.add(machine.apply(node))).toList();
-    return Stream.concat(firsts.stream(), nodes.stream()).distinct();
+  /** So many of the nodes, each as far as can be from those before it. */
+  List<Member> spread(List<Member> nodes, int most) {
+    var left = new ArrayList<>(nodes);
+    var chosen = new ArrayList<Member>();
+    while (chosen.size() < most && !left.isEmpty()) {
+      chosen.add(Spread.farthest(chosen, left, holders.machine()));
+      left.remove(chosen.getLast());
+    }
+    return chosen;
   }
 
   /**
@@ -114,18 +116,18 @@ final class HolderChoice {
     return chosen.stream().sorted().toList();
   }
 
-  /** Two machines; two nodes, if all members share one; or the only node that there has been. */
+  /** Two nodes, on two machines and in two zones if the members are; or the only node there is. */
   boolean suffice(Collection<Member> synced, List<String> listed, boolean oneCopyWillDo) {
     List<Member> members = holders.all();
-    if (Member.differ(members, holders.machine())) {
-      return machines(synced) > 1;
+    if (Spread.fallsShort(List.copyOf(synced), members, 2, holders.machine())) {
+      return false;
     }
     boolean alone = members.size() == 1 && (oneCopyWillDo || listed.size() < 2);
     return synced.size() >= (alone ? 1 : 2);
   }
 
-  long machines(Collection<Member> nodes) {
-    return nodes.stream().map(holders.machine()).distinct().count();
+  boolean lieCloserThan(List<Member> nodes, List<Member> others) {
+    return Spread.fallsShort(nodes, others, HOLDERS, holders.machine());
   }
 
   private Set<String> storing() {

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The blocks on one node's disk. Nothing is ever overwritten: a gap, a restart or a failed write
- * starts a new segment, so a torn tail needs no repair, and a block that lost its slot stays beside
- * the winner until both are trimmed. Hashes pick the way through.
+ * The blocks on one node's disk. No byte is ever changed: a gap, a restart or a failed write starts
+ * a new segment, so a torn tail needs no repair, and a block that lost its slot stays beside the
+ * winner until both are trimmed. Hashes pick the way through.
  */
 final class HolderLog {
   private static final Logger LOG = LoggerFactory.getLogger(HolderLog.class);
@@ -161,7 +161,7 @@ final class HolderLog {
       List<Stretch> sound = List.of();
       Optional<Holder.Damage> rest = Optional.empty();
       try {
-        sound = Segments.scan(file);
+        sound = Segments.scan(file, syncedBytes(file));
         rest = Segments.damageAfter(file, sound);
         if (sound.size() != 1 || sound.getFirst().end() != Files.size(file)) {
           LOG.info("{} has a torn or damaged part; what is needed is fetched again", file);
@@ -214,6 +214,14 @@ final class HolderLog {
         writing.unlock();
       }
     }
+  }
+
+  private int syncedBytes(Path file) {
+    return stretches.stream()
+        .filter(it -> it.file().equals(file))
+        .mapToInt(Stretch::end)
+        .max()
+        .orElse(0);
   }
 
   private void replace(Path file, List<Stretch> found) {

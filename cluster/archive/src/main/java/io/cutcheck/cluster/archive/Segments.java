@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -99,9 +98,12 @@ final class Segments {
     return blocks;
   }
 
-  /** All that is sound. It is synced first, since a killed process may not have done that. */
-  static List<Stretch> scan(Path file) throws IOException {
-    DurableFiles.sync(file);
+  /**
+   * All that is sound, once it is durable.
+   *
+   * @param synced how far this process knows the file to be
+   */
+  static List<Stretch> scan(Path file, int synced) throws IOException {
     ByteBuffer bytes;
     try (var in = Files.newInputStream(file)) {
       bytes = ByteBuffer.wrap(in.readNBytes(LARGEST_BYTES));
@@ -123,7 +125,29 @@ final class Segments {
       found.add(before.plus(block));
       offset += recordBytes(block);
     }
+    if (!found.isEmpty() && found.getLast().end() > synced) {
+      writeAgain(file, bytes, found, synced);
+    }
     return found;
+  }
+
+  /**
+   * After a failed sync Linux keeps the pages readable but marks them clean, and the next sync
+   * succeeds without writing them. So a sync alone proves nothing of what was written earlier.
+   */
+  private static void writeAgain(Path file, ByteBuffer bytes, List<Stretch> sound, int synced)
+      throws IOException {
+    try (var channel = FileChannel.open(file, WRITE)) {
+      for (Stretch stretch : sound) {
+        int start =
+            Math.clamp(synced, stretch.offsetOf(stretch.after().position() + 1), stretch.end());
+        for (ByteBuffer records = bytes.slice(start, stretch.end() - start);
+            records.hasRemaining(); ) {
+          channel.write(records, (long) start + records.position());
+        }
+      }
+      channel.force(false);
+    }
   }
 
   /**

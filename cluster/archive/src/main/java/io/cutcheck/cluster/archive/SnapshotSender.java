@@ -31,7 +31,7 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice, boolean oneC
           choice.ranking(listed).stream()
               .filter(node -> failures.getOrDefault(node.id(), 0) < ATTEMPTS_A_NODE)
               .toList();
-      List<Member> targets = choice.spread(willing).limit(AT_ONCE).toList();
+      List<Member> targets = choice.spread(willing, AT_ONCE);
       if (!choice.suffice(targets, listed, oneCopyWillDo)) {
         if (oneCopyWillDo) {
           return;

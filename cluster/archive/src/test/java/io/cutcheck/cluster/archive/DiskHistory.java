@@ -28,7 +28,7 @@ final class DiskHistory {
     this.cluster = cluster;
     random = cluster.random();
     ids = List.of("a", "b", "c", "d", "e", "f").subList(0, random.nextInt(3, 7));
-    nodes = new DiskNodes(cluster, 3, ids.toArray(String[]::new));
+    nodes = new DiskNodes(cluster, ids.toArray(String[]::new));
     keepers = new ModelKeepers(cluster, bug, nodes.archive("a"));
   }
 

@@ -9,15 +9,14 @@ import java.util.TreeMap;
 
 /** Simulated nodes, each with an archive on a disk that outlasts its process. */
 final class DiskNodes {
+  final Map<String, String> zones = new TreeMap<>();
   final Map<String, TestDisk> disks = new TreeMap<>();
   private final Map<String, LogArchive> archives = new TreeMap<>();
   private final SimulatedCluster cluster;
-  private final int copies;
 
-  DiskNodes(SimulatedCluster cluster, int copies, String... nodes)
-      throws IOException, InterruptedException {
+  DiskNodes(SimulatedCluster cluster, String... nodes) throws IOException, InterruptedException {
     this.cluster = cluster;
-    this.copies = copies;
+
     for (String node : nodes) {
       start(node);
     }
@@ -29,9 +28,9 @@ final class DiskNodes {
 
   /** Nodes whose names begin with the same letter share a machine. */
   LogArchive start(String id) throws IOException, InterruptedException {
-    SimulatedNode node = cluster.start(id, "", id.substring(0, 1));
+    SimulatedNode node = cluster.start(id, zones.getOrDefault(id, ""), id.substring(0, 1));
     TestDisk disk = disks.computeIfAbsent(id, _ -> TestDisk.blank());
-    LogArchive archive = DiskArchive.open(disk.folder(), copies, node.peers(), node.tasks());
+    LogArchive archive = DiskArchive.open(disk.folder(), node.peers(), node.tasks());
     node.serve(archive.endpoints());
     archives.put(id, archive);
     settle();

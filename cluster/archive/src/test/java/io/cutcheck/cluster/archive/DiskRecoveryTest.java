@@ -28,7 +28,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           ScriptedLeader stale = leader.fork(nodes.archive("c"));
           nodes.stop("c");
@@ -46,7 +46,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot();
           ScriptedLeader stale = leader.fork(null);
           nodes.stop("c");
@@ -71,7 +71,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 2, "a", "b");
+          var nodes = new DiskNodes(cluster, "a", "b");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           assertThat(leader.archive.survey(ANY).doubts()).isEmpty();
           nodes.stop("b");
@@ -89,7 +89,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d", "e");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d", "e");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           ScriptedLeader stale = leader.fork(null);
           nodes.stop("b", "c");
@@ -118,7 +118,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.settle();
           ScriptedLeader stale = leader.fork(null);
@@ -143,7 +143,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.stop("b", "c");
           assertThatThrownBy(() -> leader.write(1)).isInstanceOf(Unavailable.class);
@@ -167,7 +167,7 @@ class DiskRecoveryTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           LogArchive archive = nodes.archive("a");
           var rows = TestRows.writer(List.of(8L));
           Snapshot old = archive.store(BlockId.origin(5), 1, Optional.empty(), rows);
@@ -193,7 +193,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d", "e");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d", "e");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
           nodes.stop("b", "c");
           cluster.network().cut("d", "a");
@@ -227,7 +227,7 @@ class DiskRecoveryTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d", "e");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d", "e");
           var one = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.stop("b", "c");
           ScriptedLeader two = one.fork(null);
@@ -257,7 +257,7 @@ class DiskRecoveryTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           LogBlock beforeGap = leader.head;
           for (int segment = 0; segment < 2; segment++) {
@@ -281,7 +281,7 @@ class DiskRecoveryTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           ScriptedLeader stale = leader.fork(null);
           Path file = nodes.disks.get("a").files().getFirst();
@@ -312,7 +312,7 @@ class DiskRecoveryTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
           Files.delete(nodes.disks.get("a").files().getFirst());
 
@@ -329,7 +329,7 @@ class DiskRecoveryTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "c");
+          var nodes = new DiskNodes(cluster, "c");
           var foreign = new ScriptedLeader(nodes.archive("c"));
           foreign.confirm(foreign.archive.found(1, Optional.empty(), 1, TestBlocks.payload(0)));
           foreign.write(20);

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -30,7 +31,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(2);
           nodes.stop("b");
           leader.write(2);
@@ -50,7 +51,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a1", "a2", "a3", "b");
+          var nodes = new DiskNodes(cluster, "a1", "a2", "a3", "b");
           var leader = new ScriptedLeader(nodes.archive("a1")).write(2);
           assertThat(leader.head.home().holders()).containsExactly("a1", "a2", "b");
           cluster.network().cut("a1", "b");
@@ -67,7 +68,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
           assertThat(leader.archive.isUnderReplicated(leader.head)).isFalse();
           nodes.start("b");
@@ -87,11 +88,33 @@ class HoldersTest {
   }
 
   @Test
+  void holdersLieInSeveralZonesAndOneZoneConfirmsNothing() {
+    playMany(
+        HISTORIES,
+        cluster -> {
+          var nodes = new DiskNodes(cluster);
+          nodes.zones.putAll(Map.of("a", "east", "b", "east", "c", "east", "d", "west"));
+          for (String node : List.of("a", "b", "c")) {
+            nodes.start(node);
+          }
+          var leader = new ScriptedLeader(nodes.archive("a")).write(2);
+          nodes.start("d");
+          assertThat(leader.archive.isUnderReplicated(leader.head)).isTrue();
+
+          nodes.heal(leader);
+          assertThat(leader.head.home().holders()).containsExactly("a", "b", "d");
+
+          cluster.network().cut("a", "d");
+          assertThatThrownBy(() -> leader.write(1)).isInstanceOf(Unavailable.class);
+        });
+  }
+
+  @Test
   void sparesStepInAfterHalfASecondAndTheNextBlockListsThem() {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d", "e");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d", "e");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.settle();
           cluster.node("b").pause();
@@ -114,7 +137,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot();
           cluster.node("a").peers().setDraining(Set.of("b"));
           assertThat(leader.archive.isUnderReplicated(leader.head)).isTrue();
@@ -133,7 +156,7 @@ class HoldersTest {
     playMany(
         1,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           for (int round = 0; round < 4; round++) {
             // A restart begins a new segment.
@@ -152,7 +175,7 @@ class HoldersTest {
     playMany(
         2,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.settle();
           nodes.disks.get("b").fill();
@@ -175,7 +198,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(5).snapshot().write(5);
           nodes.start("b");
           nodes.heal(leader.snapshot().write(5));
@@ -204,7 +227,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 1, "a");
+          var nodes = new DiskNodes(cluster, "a");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().write(3);
           Files.delete(nodes.disks.get("a").files().getFirst());
           leader.archive = nodes.start("a");
@@ -230,7 +253,7 @@ class HoldersTest {
     playMany(
         HISTORIES,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c", "d");
+          var nodes = new DiskNodes(cluster, "a", "b", "c", "d");
           var leader = new ScriptedLeader(nodes.archive("a")).write(3);
           nodes.settle();
           nodes.startWith("c", TestDisk.blank());
@@ -251,7 +274,7 @@ class HoldersTest {
     playMany(
         2,
         cluster -> {
-          var nodes = new DiskNodes(cluster, 3, "a", "b", "c");
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
           var leader = new ScriptedLeader(nodes.archive("a")).write(1);
           cluster.node("c").pause();
           for (int i = 0; i < 12; i++) {

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.client;
 
 import static java.net.http.HttpRequest.BodyPublishers.noBody;
 import static java.net.http.HttpRequest.BodyPublishers.ofByteArray;
-import static java.net.http.HttpRequest.BodyPublishers.ofFile;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -63,7 +62,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
     try (PackedRun packed = pack(run, logs)) {
-      return send(run, ofFile(packed.file()), null, Origins.of(run, logs));
+      return send(run, packed.body(), null, Origins.of(run, logs));
     } catch (RejectedRun e) {
       return new NamedResult(run, UploadResult.rejected(run, e));
     }

@@ -67,7 +67,7 @@ public final class ClusterClient implements AutoCloseable {
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
       var parameters = new QueryString().add("suite", suite).add("origin", Origins.of(run, logs));
-      return put(run, ofFile(packed.file()), parameters, batch).result();
+      return put(run, packed.body(), parameters, batch).result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }

@@ -7,13 +7,24 @@ import io.cutcheck.trace.Traces;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 
-/** A run as one file, ready to send: a tar, compressed if its logs are plain. */
-record PackedRun(Path file, boolean temporary) implements Closeable {
+/**
+ * A run as one file, ready to send: a tar, compressed if its logs are plain.
+ *
+ * @param checksum the CRC-32C of a temporary one, taken as it was written
+ */
+record PackedRun(Path file, boolean temporary, long checksum) implements Closeable {
   /** Packing takes a core, and for a moment the plain logs' size on the disk. */
   private static final Semaphore PACKING =
       new Semaphore(Runtime.getRuntime().availableProcessors());
@@ -33,7 +44,7 @@ record PackedRun(Path file, boolean temporary) implements Closeable {
       return compressed(
           Files.isDirectory(folderOrTar)
               ? write(out -> Traces.writeTar(RunSource.of(folderOrTar), out))
-              : new PackedRun(folderOrTar, false));
+              : new PackedRun(folderOrTar, false, 0));
     } finally {
       PACKING.release();
     }
@@ -41,22 +52,72 @@ record PackedRun(Path file, boolean temporary) implements Closeable {
 
   private static PackedRun compressed(PackedRun tar) throws IOException, RejectedRun {
     if (!TarCompression.isWorthwhile(tar.file())) {
+      tar.requireSound();
       return tar;
     }
     try (tar) {
-      return write(out -> TarCompression.compress(tar.file(), out, () -> {}));
+      return write(
+          out -> {
+            TarCompression.compress(tar.file(), out, () -> {});
+            tar.requireSound();
+          });
     }
   }
 
   private static PackedRun write(Writer writer) throws IOException, RejectedRun {
-    var packed = new PackedRun(Files.createTempFile("cutcheck-", ".tar"), true);
-    try (var out = new BufferedOutputStream(Files.newOutputStream(packed.file()), 1 << 16)) {
+    Path file = Files.createTempFile("cutcheck-", ".tar");
+    var crc = new CRC32C();
+    try (var out =
+        new BufferedOutputStream(
+            new CheckedOutputStream(Files.newOutputStream(file), crc), 1 << 16)) {
       writer.write(out);
     } catch (IOException | RejectedRun | RuntimeException e) {
-      packed.close();
+      Files.deleteIfExists(file);
       throw e;
     }
-    return packed;
+    return new PackedRun(file, true, crc.getValue());
+  }
+
+  /** It breaks off before its end if the disk has changed the tar, so that no node takes that. */
+  BodyPublisher body() throws IOException {
+    if (!temporary) {
+      return BodyPublishers.ofFile(file);
+    }
+    return BodyPublishers.fromPublisher(
+        BodyPublishers.ofInputStream(
+            () -> {
+              try {
+                return open();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }),
+        Math.max(1, Files.size(file)));
+  }
+
+  private void requireSound() throws IOException {
+    if (temporary) {
+      try (InputStream in = open()) {
+        in.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+  }
+
+  private InputStream open() throws IOException {
+    long size = Files.size(file);
+    return new CheckedInputStream(Files.newInputStream(file), new CRC32C()) {
+      private long left = size;
+
+      @Override
+      public int read(byte[] buffer, int from, int length) throws IOException {
+        int count = super.read(buffer, from, length);
+        left -= Math.max(0, count);
+        if ((count < 0 || left <= 0) && getChecksum().getValue() != checksum) {
+          throw new IOException("this machine's disk has damaged " + file + "; send the run again");
+        }
+        return count;
+      }
+    };
   }
 
   @Override

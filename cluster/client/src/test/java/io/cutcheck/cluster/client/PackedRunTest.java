@@ -2,12 +2,17 @@ package io.cutcheck.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +30,50 @@ class PackedRunTest {
       assertThat(digest(sent)).isEqualTo(digest(folder));
     }
     assertThat(sent).doesNotExist();
+  }
+
+  @Test
+  void aTarThatTheDiskHasChangedIsNotSentWhole() throws Exception {
+    Files.writeString(folder.resolve("a.jsonl"), "{}\n");
+    try (PackedRun packed = PackedRun.of(folder)) {
+      byte[] tar = Files.readAllBytes(packed.file());
+      assertThat(sent(packed).join()).isEqualTo(tar.length);
+
+      tar[512] ^= 1;
+      Files.write(packed.file(), tar);
+
+      assertThatThrownBy(() -> sent(packed).join()).hasMessageContaining("damaged");
+    }
+  }
+
+  private static CompletableFuture<Integer> sent(PackedRun run) throws IOException {
+    var bytes = new CompletableFuture<Integer>();
+    run.body()
+        .subscribe(
+            new Flow.Subscriber<ByteBuffer>() {
+              private int count;
+
+              @Override
+              public void onSubscribe(Flow.Subscription subscription) {
+                subscription.request(Long.MAX_VALUE);
+              }
+
+              @Override
+              public void onNext(ByteBuffer item) {
+                count += item.remaining();
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                bytes.completeExceptionally(failure);
+              }
+
+              @Override
+              public void onComplete() {
+                bytes.complete(count);
+              }
+            });
+    return bytes;
   }
 
   @Test

@@ -121,7 +121,6 @@ public final class CatalogService implements AutoCloseable {
    *
    * @param data the node's folder, of which it uses {@code rows}, {@code archive}, {@code heard*}
    *     and one file in {@code store}
-   * @param copies of each run, on disks
    */
   public static CatalogService start(
       Path data,
@@ -129,7 +128,6 @@ public final class CatalogService implements AutoCloseable {
       Coordination coordination,
       BackgroundTasks tasks,
       Optional<Bucket> bucket,
-      int copies,
       Origin origin,
       StoreMarks marks)
       throws IOException {
@@ -137,7 +135,7 @@ public final class CatalogService implements AutoCloseable {
     LogArchive archive =
         bucket.isPresent()
             ? new BucketArchive(bucket.get(), folder.resolve("scratch"), tasks)
-            : DiskArchive.open(folder, copies, peers, tasks);
+            : DiskArchive.open(folder, peers, tasks);
     var around =
         new Surroundings(
             timeout -> ZooKeeperSession.open(coordination::newSession, timeout, tasks.clock()),

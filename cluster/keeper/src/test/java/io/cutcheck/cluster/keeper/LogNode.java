@@ -51,8 +51,7 @@ final class LogNode {
     var peers =
         new Peers(coordination, new HttpTransport(options.credentials(), coordination), tasks);
     service =
-        CatalogService.start(
-            data, peers, coordination, tasks, Optional.empty(), 3, origin, List::of);
+        CatalogService.start(data, peers, coordination, tasks, Optional.empty(), origin, List::of);
     endpoints.addAll(service.endpoints());
     endpoints.add(PeerEndpoint.post("/peer/knock", _ -> null));
     addTestCalls();

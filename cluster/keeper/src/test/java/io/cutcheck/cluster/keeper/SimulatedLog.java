@@ -138,7 +138,7 @@ final class SimulatedLog {
         otherStores.getOrDefault(id, home == Home.DISKS ? Optional.empty() : Optional.of(bucket));
     LogArchive archive =
         store.isEmpty()
-            ? withBugs(DiskArchive.open(folder, 3, node.peers(), node.tasks()))
+            ? withBugs(DiskArchive.open(folder, node.peers(), node.tasks()))
             : new BucketArchive(
                 store.get().through((verb, _, effect) -> pass(node, verb, effect)),
                 folder,

@@ -67,7 +67,9 @@ final class ContentEncoding {
 
     private static InputStream open(String key, InputStream compressed) throws Undecodable {
       try {
-        return Gzip.open(new BufferedInputStream(compressed, BUFFER_BYTES));
+        var in = new BufferedInputStream(compressed, BUFFER_BYTES);
+        // A tar has an end mark. In a log, zeros may be a member that was lost.
+        return key.endsWith(".jsonl") ? Gzip.open(in) : Gzip.openPadded(in);
       } catch (IOException e) {
         throw new Undecodable(key, e);
       }

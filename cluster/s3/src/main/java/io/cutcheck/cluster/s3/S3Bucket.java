@@ -180,9 +180,20 @@ public final class S3Bucket implements Bucket {
                     body));
     // The SDK takes any 200 for success, also one with an error document or a gateway's page.
     String tag = bare(answer.eTag());
-    if (tag.isEmpty() || !tag.equals(HexFormat.of().formatHex(md5)) && hasBody(answer)) {
+    boolean doubtful =
+        tag.isEmpty() || !tag.equals(HexFormat.of().formatHex(md5)) && hasBody(answer);
+    if (doubtful && !readsBack(key, md5)) {
       throw unconfirmed("write", key);
     }
+  }
+
+  private boolean readsBack(String key, byte[] md5) throws IOException {
+    MessageDigest read = md5();
+    return get(
+                key,
+                in -> in.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), read)))
+            .isPresent()
+        && MessageDigest.isEqual(md5, read.digest());
   }
 
   private static boolean hasBody(SdkResponse answer) {

@@ -166,6 +166,23 @@ class ServiceQuirksTest {
   }
 
   @Test
+  void anEncodedTarMayBePaddedWithZerosAndALogMayNot() throws Exception {
+    trait = Trait.STORES_GZIP;
+    var padded = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(padded)) {
+      out.write(LOG);
+    }
+    padded.write(new byte[1000]);
+    objects.put("in/tar", padded.toByteArray());
+    objects.put("in/run/a.jsonl", padded.toByteArray());
+
+    try (ReceivedUpload tar = fetch("tar")) {
+      assertThat(tar.content()).isEqualTo(LOG);
+    }
+    assertThatThrownBy(() -> fetch("run")).isInstanceOf(RejectedRun.class);
+  }
+
+  @Test
   void aLogThatTheDiskChangesBeforeItIsPackedGivesNoTar() {
     objects.put("in/run/a.jsonl", LOG);
     onRequest =
@@ -227,7 +244,6 @@ class ServiceQuirksTest {
       refuse(call, 412, "PreconditionFailed");
     } else {
       objects.put(key, body);
-      call.getResponseHeaders().add("ETag", tagOf(body));
       send(call, 200, new byte[0]);
     }
   }

@@ -39,6 +39,7 @@ final class BucketSweeper {
   private final BucketFiles files;
   private final Repacker packs;
   private final Clock clock;
+  private final RunsOfFiles runs;
   private volatile Map<FileName, Long> missingSinceNanos = Map.of();
   private volatile int runsSetAside;
 
@@ -55,11 +56,12 @@ final class BucketSweeper {
     this.fence = fence;
     this.files = files;
     this.clock = clock;
+    runs = new RunsOfFiles(catalog);
   }
 
   /** The runs that lacked a file in the last sweep. */
   List<String> runsMissing() {
-    return missingSinceNanos.keySet().stream().map(FileName::run).distinct().sorted().toList();
+    return runs.of(missingSinceNanos.keySet()).stream().sorted().toList();
   }
 
   int runsSetAside() {
@@ -84,6 +86,7 @@ final class BucketSweeper {
               }
             });
     pass.finish();
+    runs.lookUp(pass.missing.keySet());
     missingSinceNanos = pass.missing;
     runsSetAside = pass.strayRuns.size();
   }

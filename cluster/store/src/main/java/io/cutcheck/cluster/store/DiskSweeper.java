@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * nodes is no stray, but one of the {@link SpareCopies}.
  */
 final class DiskSweeper {
+  static final String SPARES = "/peer/spare-copies";
+
   private static final Logger LOG = LoggerFactory.getLogger(DiskSweeper.class);
   private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
   private static final Duration REST_A_RUN = Duration.ofMillis(50);
@@ -36,6 +39,7 @@ final class DiskSweeper {
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
   private volatile int runsSetAside;
+  private volatile boolean mayHaveSpare = true;
   private boolean keptSpare;
 
   DiskSweeper(
@@ -68,6 +72,11 @@ final class DiskSweeper {
         });
   }
 
+  /** Answers false once a sweep has left no copy of a file whose row names only other nodes. */
+  PeerEndpoint endpoint() {
+    return PeerEndpoint.get(SPARES, _ -> mayHaveSpare);
+  }
+
   int runsSetAside() {
     return runsSetAside;
   }
@@ -89,6 +98,7 @@ final class DiskSweeper {
     }
     judge(List.copyOf(page), unfenced);
     runsSetAside = disk.setAside().count();
+    mayHaveSpare = keptSpare;
     if (!unfenced.isEmpty()) {
       // Most of them are just being written, and are named by then.
       tasks.clock().sleep(Fence.LAG.multipliedBy(2));
@@ -98,6 +108,7 @@ final class DiskSweeper {
         judge(List.copyOf(left), left);
       }
       runsSetAside = disk.setAside().count();
+      mayHaveSpare = keptSpare;
     }
     disk.folders().recount();
   }

@@ -31,9 +31,8 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<
         long runs =
             FileTable.BY_REPLICA
                 .scan(rows, node)
+                .flatMap(entry -> RunsOfFiles.in(rows, entry.text(1)))
                 .limit(1 + MOST_COUNTED / draining.size())
-                .map(entry -> entry.text(1))
-                .map(name -> name.substring(0, name.lastIndexOf('/')))
                 .distinct()
                 .count();
         nodes.put(node, (int) runs);

@@ -7,9 +7,12 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +62,7 @@ public record Drains(Catalog catalog, Peers peers) {
       }
     }
     for (Member member : members) {
-      if (member.runsZooKeeper() && nodes.contains(member.id()) && !view.drains(member.id())) {
+      if (member.runsZooKeeper() && nodes.contains(member.id())) {
         throw new Refused(
             member.id()
                 + " runs a ZooKeeper server; hand that over first, with --replace-keeper on another"
@@ -80,7 +83,26 @@ public record Drains(Catalog catalog, Peers peers) {
     catalog.execute(new CancelDrain(call, nodes.orElse(null)));
   }
 
+  /** None may go while it runs a ZooKeeper server, or its disk has what others' rows count on. */
   public DrainStatus status() throws Unavailable {
-    return catalog.read(new DrainStatus.Read());
+    DrainStatus files = catalog.read(new DrainStatus.Read());
+    if (!files.mayGo()) {
+      return files;
+    }
+    boolean onDisks =
+        Terms.DISKS.equals(catalog.readRecent(new StoreView.Read(0, null)).terms().location());
+    boolean needed =
+        peers.live(List.copyOf(files.nodes().keySet())).stream()
+            .anyMatch(node -> node.runsZooKeeper() || onDisks && mayHaveSpareCopies(node));
+    return new DrainStatus(files.nodes(), !needed, files.away());
+  }
+
+  private boolean mayHaveSpareCopies(Member node) {
+    try {
+      return node.formatLevel() != FormatLevel.FIRST
+          && peers.get(node, DiskSweeper.SPARES, Boolean.class, Peers.POLL_TIMEOUT);
+    } catch (IOException silent) {
+      return true;
+    }
   }
 }

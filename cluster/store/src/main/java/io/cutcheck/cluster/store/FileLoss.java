@@ -31,6 +31,7 @@ record FileLoss(
   private static final Duration PATIENCE_IF_GIVEN_UP = Duration.ofMinutes(1);
   private static final Duration PATIENCE_IF_RECOMPUTABLE = Duration.ofSeconds(1);
 
+  private static final Duration A_RESTART = Duration.ofMinutes(1);
   private static final int ASKED_AT_ONCE = 16;
 
   /** What the search has come to. */
@@ -66,7 +67,16 @@ record FileLoss(
                     probe.denying().contains(node)
                         || view.drain().givenUp().contains(node) && peers.find(node).isEmpty())
             .count();
-    boolean recomputable = without > row.replicas().size() / 2 && isInReach(view.source());
+    // A report need not wait for replicas that may never return, as after a restore.
+    long missed =
+        row.replicas().stream()
+            .filter(
+                node ->
+                    probe.denying().contains(node)
+                        || peers.find(node).isEmpty() && !peers.leftWithin(node, A_RESTART))
+            .count();
+    boolean recomputable =
+        Math.max(without, missed) > row.replicas().size() / 2 && isInReach(view.source());
     boolean allAnswered = probe.denying().size() == peers.live(row.replicas()).size();
     boolean denied = without == row.replicas().size() || recomputable && allAnswered;
     Duration patience =

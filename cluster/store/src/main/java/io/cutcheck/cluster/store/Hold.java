@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
  * @param enclosed small new files, this one first, that are all to be held. Or else none
  * @param alike further small files, of which the same is asked. The answer is that for the worst
+ * @param owed whether it is a report or a checkpoint, which may use some of the disk's reserve
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Hold(
@@ -25,7 +26,8 @@ record Hold(
     Mode mode,
     String replyTo,
     List<Enclosed> enclosed,
-    List<Wanted> alike) {
+    List<Wanted> alike,
+    boolean owed) {
   static final String PATH = "/peer/hold";
 
   /** What the node does about it. All but the first read a copy through, or else fetch one. */
@@ -63,7 +65,8 @@ record Hold(
 
   /** A request from this node. */
   static Hold of(FileName file, Blob blob, long stamp, List<String> sources, Mode mode) {
-    return new Hold(file, blob, stamp, sources, mode, ProtocolLog.address(), List.of(), List.of());
+    return new Hold(
+        file, blob, stamp, sources, mode, ProtocolLog.address(), List.of(), List.of(), false);
   }
 
   /** The same, for one file of the catalog or for {@link AlikeFiles}. */
@@ -79,7 +82,8 @@ record Hold(
         mode,
         ProtocolLog.address(),
         List.of(),
-        all.subList(1, all.size()));
+        all.subList(1, all.size()),
+        false);
   }
 
   /** This file and those alike. */
@@ -87,8 +91,8 @@ record Hold(
     return Stream.concat(Stream.of(new Wanted(file, blob)), alike.stream()).toList();
   }
 
-  Hold with(List<Enclosed> files) {
-    return new Hold(file, blob, stamp, sources, mode, replyTo, files, alike);
+  Hold with(List<Enclosed> files, boolean isOwed) {
+    return new Hold(file, blob, stamp, sources, mode, replyTo, files, alike, isOwed);
   }
 
   List<FileName> files() {

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ final class RepairQueue {
 
   private final Clock clock;
   private final Map<FileName, Lack> lacking = new LinkedHashMap<>();
-  private final Map<String, Integer> lackingByRun = new HashMap<>();
+
   private final DueFiles uncounted;
   private final DueFiles paced;
   private boolean overflowed;
@@ -136,7 +135,6 @@ final class RepairQueue {
     if (lacking.remove(file) != null) {
       uncounted.cancel(file);
       paced.cancel(file);
-      lackingByRun.compute(file.run(), (_, files) -> files == 1 ? null : files - 1);
     }
   }
 
@@ -167,8 +165,8 @@ final class RepairQueue {
         .toList();
   }
 
-  synchronized List<String> lackingRuns() {
-    return List.copyOf(lackingByRun.keySet());
+  synchronized List<FileName> lackingFiles() {
+    return List.copyOf(lacking.keySet());
   }
 
   synchronized boolean hasOverflowed() {
@@ -196,7 +194,6 @@ final class RepairQueue {
     if (lack == null && lacking.size() < MOST_FILES) {
       lack = new Lack();
       lacking.put(file, lack);
-      lackingByRun.merge(file.run(), 1, Integer::sum);
     }
     overflowed |= lack == null;
     if (lack != null) {

@@ -145,7 +145,7 @@ final class ReplicaFetcher {
       throw new Unavailable("this node is stopping");
     }
     // The further files of a run that is here may use some of the reserve.
-    if (isNewHere && scratch.freeBytes() < wanted.blob().bytes()) {
+    if (isNewHere && !request.owed() && scratch.freeBytes() < wanted.blob().bytes()) {
       throw new Unavailable("this node's disk is full");
     }
   }

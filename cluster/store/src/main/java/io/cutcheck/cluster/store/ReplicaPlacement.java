@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.peer.Machines;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import io.cutcheck.cluster.store.Hold.Mode;
 import java.io.IOException;
 import java.time.Duration;
@@ -171,6 +172,11 @@ record ReplicaRepair(
               .sorted(Comparator.comparing(node -> !hasSpare(node)))
               .toList();
       if (candidates.isEmpty()) {
+        Optional<String> gone = doubtful.stream().filter(this::isGivenUp).findFirst();
+        if (gone.isPresent() && staying.size() >= terms.majority()) {
+          record(null, 0, gone.get());
+          return State.CHANGED;
+        }
         boolean allHave = probe.sound().size() == peers.live(row.replicas()).size();
         return allHave ? State.AWAITING_NODES : State.LACKING;
       }
@@ -282,6 +288,10 @@ record ReplicaRepair(
     /** A disk that has come back under a new name keeps its files, which then need not move. */
     private boolean hasSpare(Member node) {
       return peers.isSelf(node.id()) && holders.disk().seemsSound(file, row.blob());
+    }
+
+    private boolean isGivenUp(String node) {
+      return view.drain().givenUp().contains(node) && peers.find(node).isEmpty();
     }
 
     private boolean has(String node) {

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -127,7 +128,7 @@ final class ReplicaWriter {
             .toList();
     var request =
         Hold.of(name, files.get(name).blob(), view.stamp(), sources, Hold.Mode.WRITE)
-            .with(small ? enclosed(files) : List.of());
+            .with(small ? enclosed(files) : List.of(), !isTrace);
     var unneeded = new LinkedHashSet<>(List.of(self));
     try (var _ = fence.hold(view.stamp())) {
       keep(files, name);

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.peer.Peers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class ReplicatedStore implements RunStore {
   private final ClusterTerms terms;
   private final Fence fence;
   private final RepairQueue repairs;
+  private final RunsOfFiles lackingRuns;
   private final RepairThrottle throttle;
   private final ReplicaFetcher fetcher;
   private final Holders holders;
@@ -61,6 +63,7 @@ final class ReplicatedStore implements RunStore {
     terms = new ClusterTerms(catalog, peers, views, settings, tasks);
     fence = new Fence(catalog, tasks);
     repairs = new RepairQueue(clock);
+    lackingRuns = new RunsOfFiles(catalog);
     throttle = new RepairThrottle(clock);
     fetcher = new ReplicaFetcher(disk, scratch, peers, throttle, clock);
     holders = new Holders(peers, disk, fetcher, views, new StallGuard(scratch.activity(), tasks));
@@ -97,6 +100,10 @@ final class ReplicatedStore implements RunStore {
     fence.start();
     maintenance.start();
     new Repacker(catalog, this, peers, tasks).start();
+    tasks.repeat(
+        "naming runs that lack a copy",
+        Duration.ofSeconds(2),
+        () -> lackingRuns.lookUp(repairs.lackingFiles()));
     collector.start(() -> true);
     sweeper.start(settings.retention().dividedBy(4));
   }
@@ -252,7 +259,7 @@ final class ReplicatedStore implements RunStore {
         disk.folders().files(),
         disk.folders().bytes(),
         scratch.freeBytes(),
-        repairs.lackingRuns(),
+        lackingRuns.of(repairs.lackingFiles()),
         counting,
         disk.damaged(),
         sweeper.runsSetAside(),
@@ -261,7 +268,9 @@ final class ReplicatedStore implements RunStore {
 
   @Override
   public List<PeerEndpoint> endpoints() {
-    return new ReplicaEndpoints(holders, survey, throttle).all();
+    var all = new ArrayList<>(new ReplicaEndpoints(holders, survey, throttle).all());
+    all.add(sweeper.endpoint());
+    return all;
   }
 
   LocalReplicas disk() {

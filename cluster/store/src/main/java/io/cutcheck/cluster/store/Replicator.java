@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import io.cutcheck.cluster.store.Hold.Held;
 import java.io.IOException;
 import java.time.Duration;

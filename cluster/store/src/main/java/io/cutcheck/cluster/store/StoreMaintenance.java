@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import io.cutcheck.cluster.store.ReplicaRepair.Caller;
 import io.cutcheck.cluster.store.ReplicaRepair.State;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.file.ForgetRemovals;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Spread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

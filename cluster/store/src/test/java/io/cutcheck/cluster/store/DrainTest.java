@@ -10,7 +10,10 @@ import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +107,83 @@ class DrainTest {
           assertThat(stores.catalog().read(new DrainStatus.Read()).mayGo()).isTrue();
           run.assertReadable();
         });
+  }
+
+  @Test
+  void aLostNodeOfThreeCanBeGivenUp() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          stores.sleep(5);
+          cluster.node("n2").leave();
+          stores.sleep(5);
+
+          stores.drain("n2");
+          stores.sleep(20);
+
+          assertThat(mayGo(cluster.node("n0"))).isTrue();
+          assertThat(run.logsFile().replicas()).containsExactlyInAnyOrder("n0", "n1");
+          assertThat(stores.lacking()).containsExactly("run");
+        });
+  }
+
+  @Test
+  void aNodeMayNotGoWhileItHasTheLastCopyUnderAnotherName() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        6,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          stores.start("renamed");
+          stores.sleep(5);
+          stores.drain("renamed");
+          List<String> replicas = run.logsFile().replicas();
+          for (String node : replicas) {
+            cluster.node(node).kill();
+          }
+          stores.replaceDisk("renamed", stores.folderOf(replicas.getFirst()).getParent());
+          stores.start("renamed");
+          SimulatedNode asked =
+              cluster.nodes().stream().filter(stores::isReady).findFirst().orElseThrow();
+
+          while (!mayGo(asked)) {
+            stores.sleep(1);
+          }
+          cluster.node("renamed").kill();
+
+          stores.sleep(30);
+          run.assertReadable();
+        });
+  }
+
+  @Test
+  void aKeeperThatWasDrainedWhileItWasDownMayNotGo() {
+    SimulatedStores.play(
+        1,
+        Medium.BUCKET,
+        4,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          cluster.node("n3").leave();
+          stores.sleep(5);
+          stores.drain("n3");
+
+          cluster.start(new Member("n3", 0, URI.create("http://n3"), "", true, "", ""));
+          stores.sleep(5);
+
+          assertThat(mayGo(cluster.node("n0"))).isFalse();
+          assertThatThrownBy(() -> stores.drain("n3")).hasStackTraceContaining("ZooKeeper server");
+        });
+  }
+
+  private static boolean mayGo(SimulatedNode asked) throws Exception {
+    return asked.call(() -> new Drains(asked.catalog(), asked.peers()).status().mayGo());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -164,6 +165,51 @@ class RenamedDisksTest {
           cluster.network().heal();
           stores.sleep(600);
           assertThat(run.row().orElseThrow().isLost()).isTrue();
+        });
+  }
+
+  @Test
+  void aLossLeavesNoRemovalRowForACopyThatMayBeTheLast() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        4,
+        RETENTION,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          run.pin();
+          stores.sleep(5);
+          String away = run.logsFile().replicas().getFirst();
+          cluster.node(away).leave();
+          stores.sleep(30);
+          assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).hasSize(1);
+
+          stores.catalog().execute(new LoseFile(run.logsFile()));
+
+          assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).isEmpty();
+        });
+  }
+
+  @Test
+  void aReportThatNoRenamedDiskHasIsComputedAgain() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        SimulatedStores.FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          String check = run.publish();
+          stores.sleep(5);
+          List<String> old = stopAll(cluster);
+          for (String node : old) {
+            Files.delete(stores.folderOf(node).resolve(run.check(check).report().file()));
+          }
+
+          startRenamed(old, stores);
+          stores.sleep(180);
+
+          assertThat(run.check(check).report()).isNull();
         });
   }
 

@@ -12,7 +12,8 @@ import java.util.TreeSet;
  *
  * @param down those of the nodes that are no members now
  * @param members the nodes that are
- * @param mustStay how many members must be left. With fewer it answers false, and changes nothing
+ * @param mustStay how many members must be left, if it takes one away. With fewer it answers false,
+ *     and changes nothing
  */
 public record StartDrain(
     Call call, List<String> nodes, List<String> down, List<String> members, int mustStay)
@@ -22,7 +23,8 @@ public record StartDrain(
     DrainList before = DrainList.read(tx);
     var all = new TreeSet<>(before.nodes());
     boolean grows = all.addAll(nodes);
-    if (members.stream().filter(node -> !all.contains(node)).count() < mustStay) {
+    if (nodes.stream().anyMatch(members::contains)
+        && members.stream().filter(node -> !all.contains(node)).count() < mustStay) {
       return false;
     }
     var givenUp = new TreeSet<>(before.givenUp());

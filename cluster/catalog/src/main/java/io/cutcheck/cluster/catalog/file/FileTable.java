@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.Objects;
@@ -139,6 +140,12 @@ public final class FileTable {
   /** Takes back the removal rows of a file that was lost, since a copy of it may be the last. */
   public static void spare(Transaction tx, FileRow file) {
     holders(file).forEach(node -> REMOVALS.delete(tx, node, file.name()));
+    // A former replica may be away, and still have it.
+    for (NodeRow node : NodeRow.TABLE.values(tx).toList()) {
+      if (REMOVALS.has(tx, node.id(), file.name())) {
+        REMOVALS.delete(tx, node.id(), file.name());
+      }
+    }
   }
 
   /** Null for null. */

@@ -1,6 +1,5 @@
-package io.cutcheck.cluster.store;
+package io.cutcheck.cluster.peer;
 
-import io.cutcheck.cluster.peer.Member;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -11,33 +10,38 @@ import java.util.function.Function;
  * How far apart some copies lie, compared with what a set of nodes offers. A node without a zone
  * has its machine for one.
  */
-final class Spread {
+public final class Spread {
   private Spread() {}
 
   /** Whether the copies are on two machines and in two zones, as far as these nodes have two. */
-  static boolean survivesOneLoss(List<Member> copies, List<Member> nodes) {
+  public static boolean survivesOneLoss(List<Member> copies, List<Member> nodes) {
     return !fallsShort(copies, nodes, 2);
   }
 
   /** Whether the nodes have further machines or zones, up to so many, than the copies use. */
-  static boolean fallsShort(List<Member> copies, List<Member> nodes, int wanted) {
-    Function<Member, String> machine = Machines.of(copies, nodes);
+  public static boolean fallsShort(List<Member> copies, List<Member> nodes, int wanted) {
+    return fallsShort(copies, nodes, wanted, Machines.of(copies, nodes));
+  }
+
+  /** The same, for a caller that can tell their machines apart already. */
+  public static boolean fallsShort(
+      List<Member> copies, List<Member> nodes, int wanted, Function<Member, String> machine) {
     return count(copies, machine, wanted) < count(nodes, machine, wanted)
         || count(copies, zone(machine), wanted) < count(nodes, zone(machine), wanted);
   }
 
   /** Whether one disk, or one of several machines, would take all the copies with it. */
-  static boolean isLastCopy(List<Member> copies, List<Member> nodes) {
+  public static boolean isLastCopy(List<Member> copies, List<Member> nodes) {
     Function<Member, String> machine = Machines.of(copies, nodes);
     return copies.size() <= 1 || count(copies, machine, 2) < count(nodes, machine, 2);
   }
 
   /** The first of the nodes that lie farthest from those chosen. */
-  static Member farthest(List<Member> chosen, List<Member> nodes) {
+  public static Member farthest(List<Member> chosen, List<Member> nodes) {
     return farthest(chosen, nodes, Machines.of(chosen, nodes));
   }
 
-  static Member farthest(
+  public static Member farthest(
       List<Member> chosen, List<Member> nodes, Function<Member, String> machine) {
     Function<Member, String> zone = zone(machine);
     List<String> machines = chosen.stream().map(machine).toList();
@@ -59,7 +63,7 @@ final class Spread {
   }
 
   /** The copy that the node should take over, if they would lie farther apart then. */
-  static Optional<Member> displacedBy(Member node, List<Member> copies, int wanted) {
+  public static Optional<Member> displacedBy(Member node, List<Member> copies, int wanted) {
     Member displaced = null;
     Function<Member, String> machine = Machines.of(copies, List.of(node));
     long widest = width(copies, machine, wanted);

@@ -1,14 +1,13 @@
-package io.cutcheck.cluster.store;
+package io.cutcheck.cluster.peer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.cutcheck.cluster.peer.Member;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** {@link Member#machinesOf}, which is worked out only once for each list of a large cluster. */
-final class Machines {
+public final class Machines {
   private static final int MANY = 32;
 
   /** By the list's identity. */
@@ -18,7 +17,7 @@ final class Machines {
   private Machines() {}
 
   /** Tells apart the machines of both lists' nodes. The second list must never change. */
-  static Function<Member, String> of(List<Member> few, List<Member> nodes) {
+  public static Function<Member, String> of(List<Member> few, List<Member> nodes) {
     boolean remembered = nodes.size() >= MANY && few.size() < MANY && nodes.containsAll(few);
     return remembered
         ? KNOWN.get(nodes, Member::machinesOf)

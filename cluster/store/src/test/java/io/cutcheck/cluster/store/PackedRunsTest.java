@@ -1,0 +1,53 @@
+package io.cutcheck.cluster.store;
+
+import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** A run in a pack has no folder of its own, and is a run all the same. */
+@Isolated
+class PackedRunsTest {
+  @Test
+  void eachOneThatLacksACopyIsNamed() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          stores.sleep(5);
+          cluster.node("n2").leave();
+          stores.sleep(8);
+
+          assertThat(stores.lacking()).containsExactlyInAnyOrder("r0", "r1", "r2");
+        });
+  }
+
+  @Test
+  void theirReportsMayUseTheReserve() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          long free = Files.getFileStore(stores.folderOf("n1")).getUsableSpace();
+          var atReserve = new StoreSettings(3, FORTNIGHT, Duration.ofSeconds(10), free + free / 4);
+          stores.start("n1", "", "n1", atReserve);
+          stores.start("n2", "", "n2", atReserve);
+          stores.sleep(20);
+
+          assertThat(new RunClient(cluster, stores, "more").tryUpload(cluster.node("n0")))
+              .isFalse();
+          assertThat(runs.getFirst().tryPublish(cluster.node("n0"))).isTrue();
+        });
+  }
+}
