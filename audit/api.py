@@ -19,6 +19,8 @@ TIMEOUT_SECONDS = 20
 class Transport:
     """Sends HTTP requests, with the cluster's certificate and a token where it has them."""
 
+    _deleted = []  # The path of every DELETE that any of them has sent.
+
     def __init__(self, credentials=None, role="write", source_address=None):
         self._source = source_address and (source_address, 0)
         self.credentials, self.headers, self.tls = credentials, {}, None
@@ -35,6 +37,8 @@ class Transport:
 
     def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS):
         """The status, headers and body; the status is 0, and the body the reason, if no whole reply came."""
+        if method == "DELETE":
+            self._deleted.append(path)
         connection = self.connect(url, timeout)
         try:
             try:
@@ -43,7 +47,8 @@ class Transport:
                 if connection.sock is None:  # Otherwise the node may have refused without reading the whole body.
                     raise
             reply = connection.getresponse()
-            if reply.status == 428:  # The node wants this deletion to say when it was sent.
+            # Only a deletion that has been sent before may be asked to say when it was sent.
+            if reply.status == 428 and method == "DELETE" and self._deleted.count(path) > 1 and "Cutcheck-Sent-At" not in (headers or {}):
                 status, _, position = asked = self.send(url, "GET", "/v1/cluster/position", None, headers, timeout)
                 if status != 200:
                     return asked

@@ -22,6 +22,7 @@ _WAIT_SECONDS = 20
 _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a load balancer, other nodes answer the probes.
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
+_FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
 _RETRIED_STATUSES = (429, 502, 503, 504)
 
 
@@ -194,7 +195,7 @@ class Client:
 def _origin(run: str, logs: Path) -> str:
     """Where the run comes from, as `cutcheck submit` says it."""
     real = Path(os.path.realpath(logs))
-    name = run[: len(run) - len(logs.name)] + real.name if logs.name and run.endswith(logs.name) else run
+    name = _FORMS.sub("", run[: len(run) - len(logs.name)] + real.name) if logs.name and run.endswith(logs.name) else run
     parts = (socket.gethostname(), 8), (f"{real.parent}/{name}", 12)
     return ".".join(hashlib.sha256(os.fsencode(text)).hexdigest()[:digits] for text, digits in parts)
 

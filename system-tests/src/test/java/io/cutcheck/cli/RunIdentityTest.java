@@ -145,7 +145,9 @@ class RunIdentityTest {
 
     assertThat(api.persist(run).json().path("pinned").asBoolean()).isTrue();
     assertThat(api.persist("/v1/batches/" + name).json().has("kept")).isFalse();
-    assertThat(api.persist("DELETE", path, new byte[0]).status()).as("dated").isIn(200, 204);
+    String position = api.persist("/v1/cluster/position").json().path("position").asText();
+    assertThat(api.send(api.request(path).DELETE().header("Cutcheck-Sent-At", position)).status())
+        .isIn(200, 204);
   }
 
   private static int plainDelete(String path) {
