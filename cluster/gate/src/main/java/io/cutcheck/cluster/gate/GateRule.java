@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which of a batch's failures are excused. A failure is <i>news</i> unless its own nights
@@ -19,6 +20,7 @@ import java.util.Set;
 final class GateRule {
   private final BatchFailures tonight;
   private final LineHistory line;
+  private final LineHistory seen;
   private final LineMutes mutes;
   private final Map<Fingerprint, News> news = new HashMap<>();
   private final Set<Fingerprint> muted = new HashSet<>();
@@ -29,9 +31,14 @@ final class GateRule {
    * @param merges the ids of the fingerprints that people have called one bug, for each such bug
    */
   GateRule(
-      BatchFailures tonight, LineHistory line, LineMutes mutes, Collection<Set<String>> merges) {
+      BatchFailures tonight,
+      LineHistory line,
+      LineHistory seen,
+      LineMutes mutes,
+      Collection<Set<String>> merges) {
     this.tonight = tonight;
     this.line = line;
+    this.seen = seen;
     this.mutes = mutes;
     List<Fingerprint> prints = tonight.runs().fingerprints();
     for (Fingerprint print : prints) {
@@ -39,7 +46,7 @@ final class GateRule {
       line.of(print).judge(now).ifPresent(why -> news.put(print, why));
       if (mutes.has(print)) {
         muted.add(print);
-        holdToMute(List.of(print), line.of(print));
+        holdToMute(List.of(print), line.of(print), seen.of(print));
       }
     }
     prints.stream().map(Fingerprint::question).distinct().forEach(it -> judgeTogether(it, merges));
@@ -55,17 +62,23 @@ final class GateRule {
     for (List<Fingerprint> ofOneMute : mutes.of(question)) {
       List<Fingerprint> quiet = ofOneMute.stream().filter(it -> !isAlarming(it)).toList();
       if (quiet.size() > 1) {
-        holdToMute(quiet, line.of(question, quiet));
+        holdToMute(quiet, line.of(question, quiet), seen.of(question, quiet));
       }
     }
     merges.forEach(ids -> holdToMerge(question, reported, ids));
   }
 
-  /** What is news by itself is left out, so that it does not bring blame on the others. */
+  /** A muted failure brings no blame on others, but what only its mute excuses must be news. */
   private void holdToLine(String question, Collection<Fingerprint> prints) {
-    List<Fingerprint> quiet =
-        prints.stream().filter(it -> !news.containsKey(it) && !mutes.has(it)).toList();
-    List<Fingerprint> present = tonights(quiet);
+    holdToLine(question, prints.stream().filter(it -> !mutes.has(it)).toList(), _ -> true);
+    holdToLine(question, prints, mutes::has);
+  }
+
+  /** What is news by itself is left out, so that it does not bring blame on the others. */
+  private void holdToLine(
+      String question, Collection<Fingerprint> prints, Predicate<Fingerprint> blamed) {
+    List<Fingerprint> quiet = prints.stream().filter(it -> !news.containsKey(it)).toList();
+    List<Fingerprint> present = tonights(quiet).stream().filter(blamed).toList();
     if (quiet.size() > 1 && !present.isEmpty()) {
       line.of(question, quiet)
           .judge(tonight.rate(quiet))
@@ -74,13 +87,14 @@ final class GateRule {
   }
 
   /** Going beyond a mute is news once. From then on the line's nights alone judge. */
-  private void holdToMute(List<Fingerprint> prints, FailureSeries series) {
+  private void holdToMute(List<Fingerprint> prints, FailureSeries series, FailureSeries all) {
     Rate now = tonight.rate(prints);
     Rate mute = mutes.rate(prints);
-    if (MuteRates.isBeyond(now, mute) || now.isFarAbove(mute) && series.surges(now)) {
+    boolean surges = now.isFarAbove(mute) && (series.surges(now) || all.surges(now));
+    if (surges || MuteRates.isBeyond(now, mute)) {
       for (Fingerprint print : tonights(prints)) {
         muted.remove(print);
-        if (!series.hasOutgrown(mute) || series.surges(now)) {
+        if (surges || !series.hasOutgrown(mute)) {
           news.putIfAbsent(print, News.ESCALATING);
           beyondMute.add(print);
         }
@@ -101,7 +115,9 @@ final class GateRule {
     if (!unseen.isEmpty()) {
       var all = new ArrayList<>(unseen);
       reported.stream().filter(it -> ids.contains(it.id())).forEach(all::add);
-      if (line.of(question, all).judge(tonight.rate(all)).isEmpty()) {
+      Rate now = tonight.rate(all);
+      if (line.of(question, all).judge(now).isEmpty()
+          && seen.of(question, all).judge(now).isEmpty()) {
         merged.addAll(unseen);
       }
     }

@@ -46,6 +46,20 @@ final class LineHistory {
     }
   }
 
+  /**
+   * All that the nights have seen, reported or not. That may raise an alarm, but excuse nothing.
+   */
+  static LineHistory seen(List<NightCounts> earlier, Set<String> questions) {
+    var all = new LineHistory(List.of(), questions, _ -> false);
+    for (NightCounts night : earlier) {
+      var runs = new LinkedHashMap<Fingerprint, Integer>();
+      night.failures().forEach((print, failure) -> runs.put(print, failure.runs()));
+      runs.keySet().removeIf(print -> !questions.contains(print.question()));
+      all.add(new Vouched(night, runs));
+    }
+    return all;
+  }
+
   private void add(Vouched next) {
     nights.add(next);
     next.runs.keySet().stream()
@@ -62,7 +76,7 @@ final class LineHistory {
                 next.night,
                 print.question(),
                 failed,
-                failed > 0 && next.night.reported().get(print).news());
+                failed > 0 && next.night.reportsAsNews(print));
           }
         });
   }
@@ -82,8 +96,7 @@ final class LineHistory {
         Rate rate = it.night.rate(question, reported.stream().mapToInt(it.runs::get).sum());
         // News of one way does not tell anybody that all of them together have crept up.
         boolean wasNews =
-            reported.stream().anyMatch(print -> it.night.reported().get(print).news())
-                && sum.judge(rate).isPresent();
+            reported.stream().anyMatch(it.night::reportsAsNews) && sum.judge(rate).isPresent();
         sum.add(it.night, question, rate.failed(), wasNews);
       }
     }

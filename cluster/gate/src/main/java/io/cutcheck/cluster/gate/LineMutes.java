@@ -57,6 +57,10 @@ final class LineMutes {
                 .filter(night -> ClusterState.blockOf(night.batchId()) <= issue.mute().at())
                 .toList());
     if (ofLine.isEmpty()) {
+      // The issue has reached the line since, and is held to the rate with which it came.
+      asked(MuteRates.firstSeen(stored, nights))
+          .forEach(
+              (print, first) -> general.computeIfPresent(print, (_, rate) -> lower(rate, first)));
       return general;
     }
     Map<Fingerprint, Rate> own = asked(ofLine);

@@ -6,6 +6,7 @@ import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ final class MuteRates {
 
   /**
    * The rates of an issue's failures as of the last of these nights that has any of them; none if
-   * no night has. One that had ended by then is left out, and one that they never had gets zero.
+   * no night has. One that they don't have by then is left out.
    *
    * @param nights the oldest first
    */
@@ -97,12 +98,24 @@ final class MuteRates {
           latestFirst.stream().map(it -> it.rate(way)).filter(it -> it.runs() > 0).toList();
       List<Rate> sinceFirst =
           rates.reversed().stream().dropWhile(it -> it.failed() == 0).toList().reversed();
-      Rate rate = pooled(sinceFirst.isEmpty() ? rates : sinceFirst);
-      if (rate.failed() > 0 || sinceFirst.isEmpty() && rate.runs() > 0) {
+      Rate rate = pooled(sinceFirst);
+      if (rate.failed() > 0) {
         measured.add(way.at(rate, line));
       }
     }
     return measured;
+  }
+
+  /** Each of an issue's failures that these nights have, at its rate on the first that has it. */
+  static List<MutedFailure> firstSeen(List<MutedFailure> issue, List<Night> nights) {
+    Set<Way> ways = issue.stream().map(Way::of).collect(Collectors.toCollection(HashSet::new));
+    var found = new ArrayList<MutedFailure>();
+    for (Night night : nights) {
+      Sample sample = Sample.of(night, ways);
+      sample.failed.keySet().forEach(way -> found.add(way.at(sample.rate(way), null)));
+      ways.removeAll(sample.failed.keySet());
+    }
+    return found;
   }
 
   /** The first few together, up to one that is plainly of another rate. */

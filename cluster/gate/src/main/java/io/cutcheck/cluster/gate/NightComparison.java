@@ -67,7 +67,11 @@ final class NightComparison {
     Set<String> failing = prints().stream().map(Fingerprint::question).collect(Collectors.toSet());
     rule =
         new GateRule(
-            tonight, new LineHistory(nights, failing, known::wasEverMuted), mutes, known.merges());
+            tonight,
+            new LineHistory(nights, failing, known::wasEverMuted),
+            LineHistory.seen(nights, failing),
+            mutes,
+            known.merges());
     nights.forEach(sorter::remember);
     unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
     variants = sorter.sort(tonight.runs());

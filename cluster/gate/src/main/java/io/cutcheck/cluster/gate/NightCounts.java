@@ -51,6 +51,10 @@ final class NightCounts {
     return night.withheld() != null;
   }
 
+  boolean reportsAsNews(Fingerprint print) {
+    return reported.containsKey(print) && reported.get(print).news();
+  }
+
   /** Its failures, without those that it withholds. */
   Map<Fingerprint, Night.Reported> reported() {
     return reported;

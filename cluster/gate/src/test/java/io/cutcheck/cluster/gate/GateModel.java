@@ -63,6 +63,10 @@ record GateModel(
     for (Set<Fingerprint> group : groups) {
       Set<Fingerprint> quiet = where(group, unmuted.and(it -> !news.contains(it)));
       news.addAll(isNews(now, question, quiet) ? where(quiet, now.failing::containsKey) : Set.of());
+      Set<Fingerprint> withMuted = where(group, it -> !news.contains(it));
+      if (isNews(now, question, withMuted)) {
+        news.addAll(where(withMuted, unmuted.negate().and(now.failing::containsKey)));
+      }
     }
     var rates = new HashMap<Fingerprint, ModelRate>();
     mutes.forEach(rates::putAll);
@@ -78,7 +82,9 @@ record GateModel(
     }
     for (Set<Fingerprint> merge : merges) {
       Set<Fingerprint> its = where(merge, ours.and(reported.or(unmuted)));
-      excused.addAll(isNews(now, question, its) ? Set.of() : where(its, reported.negate()));
+      boolean accuses = series(question, its, true).isNews(now.rate(its));
+      excused.addAll(
+          accuses || isNews(now, question, its) ? Set.of() : where(its, reported.negate()));
     }
   }
 
@@ -91,24 +97,24 @@ record GateModel(
       Set<Fingerprint> excused) {
     ModelRate rate = now.rate(prints);
     ModelRate limit = ModelRate.together(prints.stream().map(mute::get).toList());
-    ModelSeries series = series(question, prints);
-    if (rate.exceeds(limit, rate.isRare() ? 0.001 : 0.01)
-        || rate.isFarAbove(limit) && series.surges(rate)) {
+    ModelSeries series = series(question, prints, false);
+    boolean surges = series.surges(rate) || series(question, prints, true).surges(rate);
+    if (rate.exceeds(limit, rate.isRare() ? 0.001 : 0.01) || rate.isFarAbove(limit) && surges) {
       excused.removeAll(prints);
-      if (series.surges(rate) || !series.hasOutgrown(limit)) {
+      if (surges || !series.hasOutgrown(limit)) {
         news.addAll(where(prints, now.failing::containsKey));
       }
     }
   }
 
   private boolean isNews(Sent now, String question, Set<Fingerprint> prints) {
-    return series(question, prints).isNews(now.rate(prints));
+    return series(question, prints, false).isNews(now.rate(prints));
   }
 
-  private ModelSeries series(String question, Set<Fingerprint> prints) {
+  private ModelSeries series(String question, Set<Fingerprint> prints, boolean withWithheld) {
     var series = new ModelSeries();
     for (Recorded night : nights) {
-      ModelRate rate = night.batch.rate(where(prints, night::reports));
+      ModelRate rate = night.batch.rate(withWithheld ? prints : where(prints, night::reports));
       if (rate.failed() > 0) {
         boolean told = prints.stream().anyMatch(night.told::contains);
         series.addFailing(rate, told && (prints.size() == 1 || series.isNews(rate)));
@@ -140,7 +146,7 @@ record GateModel(
         count++;
       }
       ModelRate rate = ModelRate.sum(its.subList(0, count));
-      if (wasSeen ? rate.failed() > 0 : rate.runs() > 0) {
+      if (rate.failed() > 0) {
         rates.put(print, rate);
       }
     }

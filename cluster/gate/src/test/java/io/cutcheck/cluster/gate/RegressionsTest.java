@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MuteIssue;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.Orders;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
@@ -107,7 +111,7 @@ class RegressionsTest {
     assertThat(gate(PULL, 20, 0, 0, 2)).isOne();
     assertThat(gate(PULL, 200, 100, 1)).isOne();
     mute(0);
-    assertThat(gate(PULL, 200, 100, 1)).as("muted with its issue").isZero();
+    assertThat(gate(PULL, 200, 100, 1)).as("the line has no rate of it").isOne();
     assertThat(gate(PULL, 200, 100, 9)).isOne();
   }
 
@@ -130,6 +134,57 @@ class RegressionsTest {
     nights(nightsAgo, 40, 2);
     mute(0);
     assertThat(gate(MAIN, 40, 2, 15)).isOne();
+  }
+
+  @Test
+  void aLineThatGetsAMutedIssueIsHeldToItsFirstRate() throws Exception {
+    gate(PULL, 2, 2);
+    mute(0);
+
+    assertThat(List.of(gate(MAIN, 40, 2), gate(MAIN, 40, 40))).containsExactly(0, 1);
+  }
+
+  @Test
+  void nightsThatMayHaveBeenMutedStillShowASurge() throws Exception {
+    oldNight(true, 40, 2);
+    oldMute(40, 2);
+    nights(6, 40, 2);
+
+    assertThat(gate(PULL, 40, 10)).isOne();
+  }
+
+  @Test
+  void soDoThoseThatAMergeHasExcused() throws Exception {
+    gate(MAIN, 40, 12);
+    gate(PULL, 40, 0, 12);
+    issues.merge(played.now(), "s", way(1).id(), way(0).id(), null);
+    nights(6, 40, 0, 1);
+
+    assertThat(gate(MAIN, 40, 0, 24)).isOne();
+  }
+
+  @Test
+  void aSpreadSurgeThatAMuteHasExcusedIsNewsOnceItIsUnmuted() throws Exception {
+    for (int each : List.of(6, 1, 1, 5, 5)) {
+      gate(MAIN, 100, IntStream.generate(() -> each).limit(10).toArray());
+      mute(0);
+    }
+    issues.unmute(played.now(), "s", way(0).id());
+
+    assertThat(gate(MAIN, 100, IntStream.generate(() -> 5).limit(10).toArray())).isOne();
+  }
+
+  @Test
+  void theNameOfAnExpiredNightBeginsAnother() throws Exception {
+    played.night("first", 10).gate("first", MAIN);
+    played.night("weekly", 0).gate("weekly", MAIN);
+    played.catalog.commit(
+        tx -> {
+          IntStream.range(20, 40).forEach(run -> MemberTable.expire(tx, "weekly", "r" + run));
+          return Orders.start(tx, OrderRow.Kind.EXPIRE, Call.at(0), "weekly", null);
+        });
+
+    assertThat(played.night("weekly", 10).gate("weekly", MAIN)).isOne();
   }
 
   @Test

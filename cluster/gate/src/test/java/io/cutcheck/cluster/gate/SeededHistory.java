@@ -57,6 +57,16 @@ final class SeededHistory {
                   var its =
                       new HashMap<>(it.getValue().getOrDefault(line, it.getValue().get(NO_LINE)));
                   its.keySet().retainAll(membersOf(known, it.getKey()));
+                  if (!it.getValue().containsKey(line)) {
+                    its.replaceAll(
+                        (print, rate) ->
+                            before.values().stream()
+                                .map(night -> night.batch().rate(Set.of(print)))
+                                .filter(first -> first.failed() > 0)
+                                .findFirst()
+                                .filter(first -> first.share() < rate.share())
+                                .orElse(rate));
+                  }
                   return Map.copyOf(its);
                 })
             .toList();

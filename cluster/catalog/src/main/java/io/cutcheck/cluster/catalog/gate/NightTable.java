@@ -19,7 +19,18 @@ public final class NightTable {
   /** By a batch's id and bare suite name. A batch has one line. */
   private static final Table<Long> NUMBERS = new Table<>("night-number", Long.class);
 
+  /** By bare suite name and line, the number of the latest night whose batch has expired. */
+  private static final Table<Long> EXPIRED = new Table<>("night-expired", Long.class);
+
   private NightTable() {}
+
+  /** Nobody has deleted this batch to send it again, so the next of its name is another night. */
+  public static void expire(Transaction tx, long batchId, String line) {
+    for (Table.Entry<Long> own : NUMBERS.scan(tx, batchId).toList()) {
+      long latest = Math.max(own.value(), EXPIRED.get(tx, own.text(1), line).orElse(0L));
+      EXPIRED.put(tx, latest, own.text(1), line);
+    }
+  }
 
   /**
    * The latest first: those before the batch's own, or all if it has none. They end once they take
@@ -70,6 +81,7 @@ public final class NightTable {
         .or(
             () ->
                 Optional.of(lastNumber(rows, suite, line))
+                    .filter(last -> last > EXPIRED.get(rows, suite, line).orElse(0L))
                     .filter(
                         last ->
                             get(rows, suite, line, last)

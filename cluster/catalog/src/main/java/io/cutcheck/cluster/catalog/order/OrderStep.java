@@ -20,6 +20,7 @@ import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
 import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -178,6 +179,9 @@ final class OrderStep {
   private void finish() {
     BatchRow batch = batch();
     if (order.removes()) {
+      if (order.kind() == OrderRow.Kind.EXPIRE && batch.declared().line() != null) {
+        NightTable.expire(tx, batch.id(), batch.declared().line());
+      }
       BatchTable.remove(tx, batch);
     } else {
       BatchTable.put(tx, batch.withOrder(0, false));
