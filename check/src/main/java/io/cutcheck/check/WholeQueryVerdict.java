@@ -36,7 +36,9 @@ record WholeQueryVerdict(
     Trace trace = certifier.trace();
     Budget budget =
         new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
-    WholeQueryAnswer answer = detector.judge(fit.query(), question.skew(), budget, options.spill());
+    WholeQueryAnswer answer =
+        detector.judge(
+            fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
     Meter meter = certifier.meter(budget.remaining(), options.safePoint());
     Outcome outcome = answer.outcome();
     if (outcome instanceof Outcome.Invalid invalid) {

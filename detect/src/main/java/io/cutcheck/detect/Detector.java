@@ -16,8 +16,8 @@ import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.detect.search.PartSearch;
 import io.cutcheck.detect.search.Search;
-import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
@@ -84,7 +84,7 @@ public final class Detector {
 
   public Decision decide(Query query, Budget budget, Workers workers) {
     return query.hasTabularForm()
-        ? GraphSolver.decide(query, contextOf(budget, workers.spill()))
+        ? GraphSolver.decide(query, contextOf(budget, workers))
         : byRules(query, budget, workers);
   }
 
@@ -124,20 +124,22 @@ public final class Detector {
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
-  WholeQueryAnswer judge(Query query, Budget budget, Spill spill) {
+  WholeQueryAnswer judge(Query query, Budget budget, Workers workers) {
     return query.predicate() instanceof Tabular.NotLinearizable form
-        ? RegisterSolver.decide(query, form, contextOf(budget, spill))
-        : EachBindingSolver.decide(query, contextOf(budget, spill));
+        ? RegisterSolver.decide(query, form, contextOf(budget, workers))
+        : EachBindingSolver.decide(query, contextOf(budget, workers));
   }
 
-  /** Another machine would know only the whole question, so the searches of its parts stay here. */
-  private GraphContext contextOf(Budget budget, Spill spill) {
+  private GraphContext contextOf(Budget budget, Workers workers) {
     return new GraphContext(
         order,
         indexes,
         planner,
         budget,
-        part -> byRules(part, budget, Workers.inline().spillingTo(spill)));
+        part -> {
+          Plan plan = planner.plan(part, budget.planning());
+          return PartSearch.run(workers, its -> decisionOf(plan, part, budget, its));
+        });
   }
 
   private Decision byRules(Query query, Budget budget, Workers workers) {

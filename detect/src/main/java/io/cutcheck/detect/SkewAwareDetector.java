@@ -3,7 +3,6 @@ package io.cutcheck.detect;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
-import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
@@ -53,8 +52,8 @@ public final class SkewAwareDetector {
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
-  public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Spill spill) {
-    return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, spill);
+  public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Workers workers) {
+    return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, workers);
   }
 
   public List<String> explain(Query query, ClockSkew skew, SafePoint safePoint) {

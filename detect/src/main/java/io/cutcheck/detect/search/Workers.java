@@ -11,6 +11,11 @@ public interface Workers {
 
     /** A hash of what is searched, by which two machines can tell that they agree on it. */
     long fingerprint();
+
+    /** Another machine knows only the question, and so can't help with a part of it. */
+    default boolean isWholeQuestion() {
+      return true;
+    }
   }
 
   WorkerSession openSession(Task task);

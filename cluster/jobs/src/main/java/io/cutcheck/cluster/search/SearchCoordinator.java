@@ -189,7 +189,7 @@ final class SearchCoordinator implements WorkerSession {
       }
     }
     long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * context.run().facts().events();
-    if (submitted && now - startedAtNanos >= alone) {
+    if (submitted && task.isWholeQuestion() && now - startedAtNanos >= alone) {
       helpers.invite();
     }
   }
