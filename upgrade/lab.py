@@ -93,6 +93,8 @@ class Lab:
     def __init__(self, fixture: Fixture, folder: Path) -> None:
         self.fixture = fixture
         self.folder = folder
+        self.names = "node"
+        self.prefix = "prod"
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.s3: subprocess.Popen[bytes] | None = None
         self.lock = os.open(Path(tempfile.gettempdir()) / f"cutcheck-upgrade-{fixture.port}", os.O_CREAT | os.O_RDONLY)
@@ -116,12 +118,12 @@ class Lab:
 
     def start(self, launcher: Path, nodes: Iterable[int] = KEEPERS, *flags: str, **environment: str) -> None:
         keepers = [self.fixture.port + 8 + 4 * node for node in KEEPERS]
-        store = ["--store=s3://store/prod", f"--store-endpoint={self.start_s3()}"] if self.fixture.store == "bucket" else []
+        store = [f"--store=s3://store/{self.prefix}", f"--store-endpoint={self.start_s3()}"] if self.fixture.store == "bucket" else []
         for node in nodes:
             self.nodes[node] = self.java(
                 self.data(node).with_suffix(".log"),
                 environment,
-                *["--enable-native-access=ALL-UNNAMED", "-jar", str(jar_of(launcher)), "node", f"--id=node-{node}"],
+                *["--enable-native-access=ALL-UNNAMED", "-jar", str(jar_of(launcher)), "node", f"--id={self.names}-{node}"],
                 *[f"--data={self.data(node)}", "--host=127.0.0.1", f"--port={self.fixture.port + node}"],
                 "--keepers=" + ",".join(f"127.0.0.1:{port}" for port in keepers),
                 f"--keeper-port={keepers[node]}" if node in KEEPERS else "--no-keeper",

@@ -172,11 +172,12 @@ class RebuildCommandTest {
       assertThat(refused.err()).contains("may be missing", "--force");
       assertThat(rebuild(cluster, "--force").out()).contains("--accept");
       cluster.awaitReady(0);
-      api.get("/v1/runs/bad").is(404);
+      assertThat(api.get("/v1/runs/bad/logs").is(200).bytes()).isEqualTo(tar(true));
+      assertThat(api.get("/v1/batches/night").is(200).text()).doesNotContain("bad");
       assertThat(digest(cluster).exit()).isEqualTo(3);
       rebuild(cluster, "--accept", "other");
       assertThat(digest(cluster).exit()).isEqualTo(3);
-      api.put("/v1/runs/bad?suite=s&batch=night", tar(true)).is(201);
+      api.put("/v1/runs/bad?suite=s&batch=night", tar(true)).is(200);
       api.get("/v1/runs/bad/checks/s?wait=60").is(200);
       api.persist("DELETE", "/v1/runs/bad", NOTHING).is(204);
       rebuild(cluster, "--accept", "ni");
@@ -212,7 +213,7 @@ class RebuildCommandTest {
 
       cluster.awaitReady(0);
       saved.assertIntact(api);
-      api.get("/v1/runs/later").is(404);
+      assertThat(api.get("/v1/runs/later/logs").is(200).bytes()).isEqualTo(later.bytes());
       Eventually.holds(
           "the later run to be set aside",
           () -> api.get("/v1/cluster").json().path("set_aside").asInt() > 0);

@@ -31,6 +31,7 @@ import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.upload.ForgottenRuns;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final Catalog catalog;
   private final RunStore store;
   private final NodeServices services;
+  private final ForgottenRuns forgotten;
   private final Routes routes = new Routes();
   private final Semaphore membersChanged = new Semaphore(0);
   private volatile long joinedInSession;
@@ -122,6 +124,7 @@ public final class Node implements AutoCloseable {
               store,
               metrics,
               tasks);
+      forgotten = new ForgottenRuns(catalog, store, services.intake());
       Scheduler scheduler = services.jobs().scheduler();
       store.limitRepair(settings.repairBytesASecond(), scheduler::isBusy, scheduler::usesAllCores);
       store.slowRepairWhile(scheduler::hasLateUploads);
@@ -153,7 +156,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, services.endpoints());
     TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
     new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
-    new RecoveryRoutes(log, store.scratch()).addTo(routes);
+    new RecoveryRoutes(log, store.scratch(), forgotten).addTo(routes);
     new ClusterRoutes(
             catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
         .addTo(routes);
@@ -184,6 +187,7 @@ public final class Node implements AutoCloseable {
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();
+    forgotten.start(peers);
     HookDispatcher.start(catalog, () -> log.status().leading(), settings.place().url(), tasks);
     coordination.onChange(membersChanged::release);
     tasks.repeat("rejoin", POLL, this::rejoinIfNeeded);

@@ -12,12 +12,13 @@ import io.cutcheck.cluster.keeper.RebuildResult;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.upload.ForgottenRuns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /** Backing the catalog up, and rebuilding it. */
-public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
+public record RecoveryRoutes(CatalogService log, ScratchFolder scratch, ForgottenRuns forgotten) {
   public void addTo(Routes routes) {
     routes.dump("/v1/cluster/backup", this::backUp);
     // Outside /v1, which a node does not serve until it has its catalog.
@@ -56,7 +57,11 @@ public record RecoveryRoutes(CatalogService log, ScratchFolder scratch) {
     }
     call.requireClient(); // There may be no catalog that could give this call a position.
     try {
-      return log.rebuild(new RebuildOptions(force, backup));
+      RebuildResult result = log.rebuild(new RebuildOptions(force, backup));
+      if (result.changed() && (force || backup.isPresent())) {
+        forgotten.await();
+      }
+      return result;
     } catch (RebuildRefused e) {
       throw new HttpProblem(409, e.getMessage());
     }

@@ -89,7 +89,9 @@ record PackRecorder(UploadRecorder recorder, RandomGenerator random) {
   private Upload storePack(List<Accepted> runs) throws IOException, InterruptedException {
     var pack = new Pack();
     runs.forEach(run -> pack.add(run.tar(), run.blob()));
-    try (HashedFile logs = recorder.store().scratch().write(pack::writeTo)) {
+    List<String> names = runs.stream().map(run -> run.upload().request().run()).toList();
+    try (HashedFile logs =
+        recorder.store().scratch().write(out -> pack.writeWithNames(names, out))) {
       StoredFile file = recorder.store().storeTrace(Pack.newFolder(random), logs, Optional.empty());
       return upload(file, runs, pack.slices(file));
     }

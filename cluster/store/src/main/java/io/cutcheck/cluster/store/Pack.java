@@ -6,11 +6,13 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Small runs' logs, or their reports, laid end to end. They share a file, and so its syncs, copies
@@ -35,9 +38,9 @@ public final class Pack {
 
   public static final int ENOUGH_BYTES = 4 << 20;
 
-  static final int MOST_BYTES = 2 * ENOUGH_BYTES;
+  public static final int MOST_BYTES = 2 * ENOUGH_BYTES;
 
-  /** Ends a pack that has taken the place of another: "successr". */
+  /** Ends a pack that has an index: "successr", since in 3.0 only successors had one. */
   private static final long SUCCESSOR = 0x7375636365737372L;
 
   private static final int READ_AT_ONCE = 16;
@@ -63,6 +66,10 @@ public final class Pack {
     return StoredFile.PACK + "%012x".formatted(random.nextLong() >>> 16);
   }
 
+  public static boolean isFolder(String name) {
+    return name.matches(StoredFile.PACK + "[0-9a-f]{12}");
+  }
+
   public void writeTo(OutputStream out) throws IOException {
     out.write(bytes());
   }
@@ -72,28 +79,55 @@ public final class Pack {
    * replaces, and its parts must then be found without it.
    */
   void writeAsSuccessor(OutputStream out) throws IOException {
+    writeWithNames(List.of(), out);
+  }
+
+  /** Adds the names of the parts' runs too, since a restored catalog may know none of them. */
+  public void writeWithNames(List<String> runs, OutputStream out) throws IOException {
     var index = ByteBuffer.allocate(Integer.BYTES * (parts.size() + 1) + Long.BYTES);
     parts.forEach(part -> index.putInt(part.length));
     writeTo(out);
+    out.write(String.join("\n", runs).getBytes(StandardCharsets.UTF_8));
     out.write(index.putInt(parts.size()).putLong(SUCCESSOR).array());
   }
 
-  /** The parts of a successor, by their content. Any other file has none. */
+  /** The parts of a pack that has an index, by their content. Any other file has none. */
   static Map<Blob, byte[]> partsOfSuccessor(byte[] file) {
     var parts = new HashMap<Blob, byte[]>();
+    partsOf(file).forEach(part -> parts.put(Sha256.of(part.bytes()), part.bytes()));
+    return parts;
+  }
+
+  /**
+   * One part of a stored pack.
+   *
+   * @param run null if the pack does not say
+   */
+  public record Part(String run, byte[] bytes) {}
+
+  /** Those of a pack that has an index, in their order. Any other file has none. */
+  public static List<Part> partsOf(byte[] file) {
+    var parts = new ArrayList<byte[]>();
     ByteBuffer all = ByteBuffer.wrap(file);
     int end = file.length - Long.BYTES - Integer.BYTES;
     if (end < 0 || all.getLong(end + Integer.BYTES) != SUCCESSOR) {
-      return parts;
+      return List.of();
     }
     int from = 0;
     for (int left = Math.clamp(all.getInt(end), 0, end / Integer.BYTES); left > 0; left--) {
       int length = Math.clamp(all.getInt(end - Integer.BYTES * left), 0, end - from);
-      byte[] part = Arrays.copyOfRange(file, from, from + length);
-      parts.put(Sha256.of(part), part);
+      parts.add(Arrays.copyOfRange(file, from, from + length));
       from += length;
     }
-    return parts;
+    int namesBytes = Math.max(0, end - Integer.BYTES * parts.size() - from);
+    List<String> runs =
+        new String(file, from, namesBytes, StandardCharsets.UTF_8)
+            .lines()
+            .filter(NameRule::isValid)
+            .toList();
+    return IntStream.range(0, parts.size())
+        .mapToObj(at -> new Part(runs.size() == parts.size() ? runs.get(at) : null, parts.get(at)))
+        .toList();
   }
 
   public byte[] bytes() {

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.catalog.batch;
 
 import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -67,6 +69,14 @@ public final class Doubt {
     }
   }
 
+  /** The position of the forced rebuild that has yet to be accepted as a whole, or zero. */
+  public record OpenSince() implements Query<Long> {
+    @Override
+    public Long read(Rows rows) {
+      return EXTENT.get(rows).filter(doubt -> !doubt.accepts("")).map(Extent::raisedAt).orElse(0L);
+    }
+  }
+
   private Doubt() {}
 
   /** Puts the cluster in doubt, and voids whatever was accepted before. */
@@ -82,7 +92,12 @@ public final class Doubt {
 
   /** Whether the operator has yet to accept the catalog as a whole. */
   public static boolean isOpen(Rows rows) {
-    return EXTENT.get(rows).filter(doubt -> doubt.raisedAt > 0 && !doubt.accepts("")).isPresent();
+    return new OpenSince().read(rows) > 0;
+  }
+
+  /** For a watch. */
+  public static Key key() {
+    return EXTENT.key();
   }
 
   public static boolean covers(Rows rows, BatchRow batch) {

@@ -42,7 +42,7 @@ public final class Absences {
   }
 
   /** The last block whose absences may have been forgotten. */
-  static long horizon(Rows rows) {
+  public static long horizon(Rows rows) {
     return HORIZON.get(rows);
   }
 
