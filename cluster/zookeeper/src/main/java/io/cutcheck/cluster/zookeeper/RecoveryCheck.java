@@ -83,7 +83,11 @@ record RecoveryCheck(
               .filter(server -> !others.containsKey(server))
               .distinct()
               .toList();
-      return Optional.of("this disk may be old, and there is no word from " + silent);
+      return Optional.of(
+          "this disk may be old, and there is no word from "
+              + silent
+              + ". Start those. If one is gone for good, start a machine of its name with an empty"
+              + " folder");
     }
     List<ServerAddress> damaged = damaged();
     if (founds() && !damaged.isEmpty()) {

@@ -1,0 +1,28 @@
+# Keepers that were restored from before the cluster grew serve that state
+
+## Who found it
+
+An independent test of restores.
+
+## How it showed
+
+Three nodes grew to six. The first three were put back from earlier copies, and started first. An acknowledged failing run got 404, and its batch passed.
+
+## Cause
+
+The old block lists only the restored nodes as holders and members, so nobody is left to ask.
+
+## Fix
+
+**In part.** Each node keeps the newest position that it has heard in the machine's memory too. A folder that is put back without a reboot is then behind it, and the cluster stops.
+
+**Still open:** after a reboot, in a new container or on a new machine. The three disks are then byte for byte what a power cut at the time of the copy would have left, and that must need no operator. The cluster stops once any node that
+knows better appears. Inode numbers would tell a copied folder from the original. But they would miss a volume's snapshot, and stop a cluster that was only moved, so they are not used.
+
+## Test
+
+`RebuildCommandTest.aWholeFolderThatIsPutBackWithoutARebootIsNotServed`.
+
+## Cost
+
+One small file for each node in `/dev/shm`, written every 5 s. A cluster that is put back as a whole on running machines needs `rebuild --force`.
