@@ -30,6 +30,7 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.Drains;
+import io.cutcheck.cluster.store.ForgottenFiles;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.ForgottenRuns;
 import io.cutcheck.trace.ZstdLibrary;
@@ -124,7 +125,10 @@ public final class Node implements AutoCloseable {
               store,
               metrics,
               tasks);
-      forgotten = new ForgottenRuns(catalog, store, services.intake());
+      var files =
+          new ForgottenFiles(
+              settings.data(), bucket, catalog, peers.self().id(), store.scratch(), tasks.clock());
+      forgotten = new ForgottenRuns(catalog, store, files, services.intake());
       Scheduler scheduler = services.jobs().scheduler();
       store.limitRepair(settings.repairBytesASecond(), scheduler::isBusy, scheduler::usesAllCores);
       store.slowRepairWhile(scheduler::hasLateUploads);

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ForgottenFiles;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
@@ -68,6 +69,7 @@ public final class ForgottenRuns {
 
   private final Catalog catalog;
   private final RunStore store;
+  private final ForgottenFiles files;
   private final UploadIntake intake;
   private final BackgroundTasks tasks;
   private final Semaphore changed = new Semaphore(0);
@@ -75,7 +77,8 @@ public final class ForgottenRuns {
   private volatile long wanted;
   private volatile long done;
 
-  public ForgottenRuns(Catalog catalog, RunStore store, UploadIntake intake) {
+  public ForgottenRuns(Catalog catalog, RunStore store, ForgottenFiles files, UploadIntake intake) {
+    this.files = files;
     this.catalog = catalog;
     this.store = store;
     this.intake = intake;
@@ -113,7 +116,7 @@ public final class ForgottenRuns {
 
   private void takeAll(long rebuild) throws InterruptedException {
     try {
-      store.readForgotten(rebuild, this::take);
+      files.readAll(rebuild, this::take);
       done = rebuild;
       LOG.info("the runs that the rebuild had forgotten are back from this node's store");
     } catch (IOException e) {

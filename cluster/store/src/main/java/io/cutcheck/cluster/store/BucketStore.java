@@ -220,21 +220,6 @@ final class BucketStore implements RunStore {
   }
 
   @Override
-  public void readForgotten(long before, ForgottenFiles.Taker taker) throws IOException {
-    ForgottenFiles.Source source =
-        file -> bucket.get(file.toString(), in -> scratch.upload(in, Long.MAX_VALUE));
-    var found = new ForgottenFiles(catalog, FileTable.BUCKET, before, source, taker);
-    bucket.list(
-        FileName.RUNS + "/",
-        object -> {
-          if (FileName.tryParse(object.key()).orElse(null) instanceof FileName file) {
-            found.consider(file);
-          }
-        });
-    found.finish();
-  }
-
-  @Override
   public List<String> nodesFor(FileRow logs) {
     List<Member> workers = peers.workers().isEmpty() ? List.of(peers.self()) : peers.workers();
     return Peers.rank(FileName.parse(logs.name()).run(), workers).stream()

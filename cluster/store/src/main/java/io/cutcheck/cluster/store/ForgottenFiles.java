@@ -1,8 +1,15 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,57 +25,103 @@ public final class ForgottenFiles {
         throws IOException, InterruptedException;
   }
 
-  /** Copies a file to the scratch folder. Empty if it is gone. */
-  interface Source {
-    Optional<ReceivedUpload> copy(FileName file) throws IOException;
-  }
-
+  private final Path store;
+  private final Optional<Bucket> bucket;
   private final Catalog catalog;
   private final String holder;
-  private final long before;
-  private final Source source;
-  private final Taker taker;
-  private final List<FileName> page = new ArrayList<>();
-  private IOException failure;
+  private final ScratchFolder scratch;
+  private final Clock clock;
 
-  ForgottenFiles(Catalog catalog, String holder, long before, Source source, Taker taker) {
+  /** Those of the bucket or, without one, of this node's folder. */
+  public ForgottenFiles(
+      Path data,
+      Optional<Bucket> bucket,
+      Catalog catalog,
+      String node,
+      ScratchFolder scratch,
+      Clock clock) {
+    store = data.resolve("store");
+    this.bucket = bucket;
     this.catalog = catalog;
-    this.holder = holder;
-    this.before = before;
-    this.source = source;
-    this.taker = taker;
+    holder = bucket.isPresent() ? FileTable.BUCKET : node;
+    this.scratch = scratch;
+    this.clock = clock;
   }
 
-  void consider(FileName file) throws IOException {
-    if (file.stamp() < before) {
-      page.add(file);
-    }
-    if (page.size() == Strays.PAGE) {
-      takePage();
-    }
-  }
-
-  /** Fails if any file has. That has not kept the others. */
-  void finish() throws IOException {
-    takePage();
-    if (failure != null) {
-      throw failure;
-    }
-  }
-
-  private void takePage() throws IOException {
-    for (FileName file : catalog.readRecent(new Strays.Read(holder, List.copyOf(page))).files()) {
-      try (ReceivedUpload content = source.copy(file).orElse(null)) {
-        if (content != null && content.blob().hash().equals(file.hash())) {
-          taker.take(file.run(), file.stamp(), content);
-        }
-      } catch (IOException e) {
-        failure = e;
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new Unavailable("the node is stopping", e);
+  /** Fails at the end if any file has, so that one does not keep the others. */
+  public void readAll(long before, Taker taker) throws IOException, InterruptedException {
+    var pass = new Pass(before, taker);
+    if (bucket.isPresent()) {
+      bucket
+          .get()
+          .list(
+              FileName.RUNS + "/",
+              object -> pass.consider(FileName.tryParse(object.key()).stream().toList()));
+    } else {
+      new RunFolders(store, clock).forEachRun(pass::consider);
+      var setAside = new SetAsideFolder(store); // Second, since files move there meanwhile.
+      for (String run : setAside.runs()) {
+        pass.consider(setAside.of(run).stream().map(SetAsideFolder.Aside::file).toList());
       }
     }
-    page.clear();
+    pass.takePage();
+    if (pass.failure != null) {
+      throw pass.failure;
+    }
+  }
+
+  /** Unchecked. Empty if the file is gone. */
+  private Optional<ReceivedUpload> copy(FileName file) throws IOException {
+    if (bucket.isPresent()) {
+      return bucket.get().get(file.toString(), in -> scratch.upload(in, Long.MAX_VALUE));
+    }
+    try {
+      return Optional.of(copy(store.resolve(file.toString())));
+    } catch (NoSuchFileException moved) {
+      List<SetAsideFolder.Aside> aside = new SetAsideFolder(store).of(file);
+      return aside.isEmpty() ? Optional.empty() : Optional.of(copy(aside.getFirst().path()));
+    }
+  }
+
+  private ReceivedUpload copy(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return scratch.upload(in, Long.MAX_VALUE);
+    }
+  }
+
+  /** The state of one call of {@link #readAll}. */
+  private final class Pass {
+    private final long before;
+    private final Taker taker;
+    private final List<FileName> page = new ArrayList<>();
+    private IOException failure;
+
+    Pass(long before, Taker taker) {
+      this.before = before;
+      this.taker = taker;
+    }
+
+    void consider(List<FileName> files) throws IOException {
+      files.stream().filter(file -> file.stamp() < before).forEach(page::add);
+      if (page.size() >= Strays.PAGE) {
+        takePage();
+      }
+    }
+
+    private void takePage() throws IOException {
+      for (FileName file : catalog.readRecent(new Strays.Read(holder, List.copyOf(page))).files()) {
+        try (ReceivedUpload content = copy(file).orElse(null)) {
+          if (content != null && content.blob().hash().equals(file.hash())) {
+            taker.take(file.run(), file.stamp(), content);
+          }
+        } catch (IOException e) {
+          failure = e;
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new Unavailable("the node is stopping", e);
+        }
+      }
+      page.clear();
+    }
   }
 }

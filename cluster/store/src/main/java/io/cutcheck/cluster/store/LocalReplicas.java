@@ -9,7 +9,6 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -190,19 +189,6 @@ final class LocalReplicas implements Remover.Place {
       }
     }
     return Optional.empty();
-  }
-
-  /** An unchecked copy of a file that is here or set aside. */
-  Optional<ReceivedUpload> copyTo(ScratchFolder scratch, FileName file) throws IOException {
-    try (InputStream in = Files.newInputStream(folders.path(file))) {
-      return Optional.of(scratch.upload(in, Long.MAX_VALUE));
-    } catch (NoSuchFileException moved) {
-      List<Aside> aside = setAside.of(file);
-      return aside.isEmpty()
-          ? Optional.empty()
-          : Optional.of(
-              scratch.<IOException>upload(out -> Files.copy(aside.getFirst().path(), out)));
-    }
   }
 
   /** Whether a file that was not confirmed may be here and sound all the same. */

@@ -206,28 +206,6 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public void readForgotten(long before, ForgottenFiles.Taker taker)
-      throws IOException, InterruptedException {
-    var found =
-        new ForgottenFiles(
-            catalog, peers.self().id(), before, file -> disk.copyTo(scratch, file), taker);
-    disk.folders()
-        .forEachRun(
-            files -> {
-              for (FileName file : files) {
-                found.consider(file);
-              }
-            });
-    // Second, since files move there meanwhile.
-    for (String run : disk.setAside().runs()) {
-      for (SetAsideFolder.Aside aside : disk.setAside().of(run)) {
-        found.consider(aside.file());
-      }
-    }
-    found.finish();
-  }
-
-  @Override
   public List<String> nodesFor(FileRow logs) {
     return logs.replicas();
   }

@@ -96,13 +96,6 @@ public interface RunStore {
    */
   void searchBeside(FileName file, Predicate<byte[]> hasEnough) throws IOException;
 
-  /**
-   * Passes on the files of this disk, or of the bucket, that are from before the position and have
-   * no row.
-   */
-  void readForgotten(long before, ForgottenFiles.Taker taker)
-      throws IOException, InterruptedException;
-
   /** The nodes on which jobs that read the file should run, the best first. Some may be down. */
   List<String> nodesFor(FileRow logs);
 
