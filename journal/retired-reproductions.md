@@ -191,3 +191,15 @@ Nobody else has checked these yet.
 | `GateRuleTest` | 18 runs on a line of 20 are short. An old mute with no earlier batch excuses nothing |
 | `GateBrowserTest`, `ReadOnlyGateBrowserTest` | "not excused" for "new or back". What was asked on the page counts only once it is gated |
 | `AcrossNightsTest`'s fixed seed | its rejected run has the name of the earlier batch's. One with no namesake has a case of its own |
+
+## Calls and batches in 3.1
+
+`pinned-run-blocks-new-batch` can't set its case up with `CUTCHECK_LINE=main`. A batch that is sent again under its name now repeats its night, so that night still excuses the script's second failing run.
+Without that variable it exits 0. `RunIdentityTest.theRunsThatPinsKeepOfEarlierBatchesAreNotInANewOnesWay` stands in its place.
+
+| test | change |
+| --- | --- |
+| `OrdersTest`'s cancellation | a run that is asked by itself meanwhile keeps its job, and no longer makes the batch's cancellation fail |
+| `PlainCatalog` | it has wishes, prefixes, the deletion of expired runs, and replacements that end as the expired run did |
+| `GateBrowserTest`'s Cancel | the batch's button is tried on a check that the batch has asked for, not the run |
+| `Api`, `audit/api.py`, `audit/race_clients.py` | they repeat a `DELETE` that gets 428 with `Cutcheck-Sent-At`, but only if they have sent that path a `DELETE` before |
