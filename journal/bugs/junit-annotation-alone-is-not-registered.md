@@ -1,0 +1,25 @@
+# A `@Cutcheck` that is only on a `@BeforeEach` or an overridden method makes a healthy test fail
+
+## Who found it
+
+An independent test of the clients and connectors.
+
+## How it showed
+
+The test ends with "No ParameterResolver".
+
+## Cause
+
+JUnit reads `@ExtendWith` only from a test's own method and its classes, so the extension never runs.
+
+## Fix
+
+None yet: the bug is open. It is loud, and never a pass. An annotation on the class or the test avoids it.
+
+## Test
+
+`open-bugs/junit-annotation-alone-is-not-registered`, which is expected to fail.
+
+## Cost
+
+None.
