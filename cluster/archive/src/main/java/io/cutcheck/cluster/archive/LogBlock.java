@@ -180,7 +180,7 @@ public final class LogBlock {
   }
 
   /** The archive must have every block after this one. */
-  BlockId base() {
+  public BlockId base() {
     return snapshots.isEmpty() ? BlockId.origin(id.cluster()) : snapshots.getLast().at();
   }
 

@@ -60,6 +60,7 @@ final class LeaderStart {
     if (!headIsNewest) {
       // First without the members, since an old head's rows may be gone from the archive.
       context.archive().requireNothingAfter(head, List.of(), Duration.ZERO);
+      requireHoldersThatRemember(head); // Before this keeper has rows, and so remembers too.
     }
     replica.catchUp(head);
     if (!headIsNewest) {
@@ -80,6 +81,29 @@ final class LeaderStart {
     }
     headIsNewest = true;
     open(head);
+  }
+
+  /**
+   * An archive on a node that has heard nothing of its cluster is a restored copy, and can't tell
+   * what followed. Nobody has heard of a history before its first two blocks are confirmed.
+   */
+  private void requireHoldersThatRemember(LogBlock head) throws IOException, InterruptedException {
+    if (head.position() - head.base().position() <= 2) {
+      return;
+    }
+    List<String> holders = head.home().holders();
+    var shown = context.ask(holders, LogCall.SIGHTINGS, context.keeper());
+    List<String> unsure =
+        holders.stream()
+            .filter(
+                node -> !shown.containsKey(node) || !shown.get(node).remembers(head.id().cluster()))
+            .toList();
+    if (unsure.size() > 1 && unsure.stream().anyMatch(shown::containsKey)) {
+      throw new Unavailable(
+          "the catalog may have gone back: the holders "
+              + unsure
+              + " are away, or their archives are restored copies");
+    }
   }
 
   private void requireAllSightings() throws IOException, InterruptedException {

@@ -92,6 +92,7 @@ final class Rebuild {
     try (DraftRows rows = emptyRows()) {
       RebuildSource source = RebuildSource.survey(context, chain.head().block());
       source.replay(rows);
+      source.doubtBackup(repair.backupOf(), rows);
       if (source.doubts().isEmpty()) {
         if (isOfOtherCluster(repair.backupOf(), rows)) {
           throw new RebuildRefused(

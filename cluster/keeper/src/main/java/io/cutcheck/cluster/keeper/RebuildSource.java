@@ -160,6 +160,14 @@ final class RebuildSource {
     doubtStores(rows);
   }
 
+  /** A backup, which may be null, is a witness like any node. */
+  void doubtBackup(LogCall.BackupOwner backup, DraftRows replayed)
+      throws IOException, InterruptedException {
+    if (backup != null && !replayed.view(view -> view.accountsFor(backup.moment()))) {
+      doubts.add("the backup has calls that the archive lacks");
+    }
+  }
+
   private void doubtStores(DraftRows rows) throws IOException, InterruptedException {
     rows.read(this::foreignStores)
         .inWords()

@@ -605,4 +605,45 @@ class RebuildTest {
           assertThat(names(log, "n1")).containsExactly("a", "b", "c");
         });
   }
+
+  @Test
+  void restoredArchivesDoNotVouchForAKeeperThatWasDown() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Map<String, SimulatedLog.Disk> copies = copyOfArchives(log);
+          log.kill("n2");
+          Arbiter.Versioned head = log.arbiter.head();
+          append(log, "lost");
+          for (String node : List.of("n0", "n1")) {
+            log.kill(node);
+            log.setDisk(node, copies.get(node));
+          }
+          log.arbiter.rollBack(head);
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class);
+        });
+  }
+
+  @Test
+  void anArchiveThatLooksWholeDoesNotOverruleALaterBackup() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          var copies = new HashMap<String, SimulatedLog.Disk>();
+          for (String node : log.nodes) {
+            copies.put(node, log.copyOfDisk(node));
+          }
+          append(log, "c");
+          Optional<Path> backup = backup(log);
+          restore(log, copies);
+          assertThat(log.rebuild("n0", false, backup).message())
+              .contains("rebuilt from the backup");
+          assertThat(names(log, "n1")).containsExactly("a", "b", "c");
+        });
+  }
 }
