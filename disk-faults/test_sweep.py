@@ -160,9 +160,9 @@ def test_uploads_that_are_repaired(four, fault):
     sweep(four, trial)
 
 
-@each_fault
-def test_repacking(tmp_path, fault):
-    with Cluster(tmp_path, 3, 20 * fault) as cluster:
+def test_repacking(tmp_path):
+    """Each trial waits half a minute, so the syncs, which are those of any pack, are left out."""
+    with Cluster(tmp_path, 3, 20) as cluster:
         cluster.start()
         cluster.insist("PUT", "/v1/suites/s", SUITE)
 
@@ -170,7 +170,7 @@ def test_repacking(tmp_path, fault):
             runs = many(cluster, (1, 1, 1))
             assert_as_sent(cluster, runs)
             deleted, _ = runs.popitem()
-            cluster.plan(fault, chance)
+            cluster.plan(FLIP, chance)
             cluster.insist("DELETE", f"/v1/runs/{deleted}")
             until("its pack is written again", lambda: not packs_with(cluster, deleted))
             assert_as_sent(cluster, runs)

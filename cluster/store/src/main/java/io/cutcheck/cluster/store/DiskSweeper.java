@@ -4,6 +4,8 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.lookup.RunByName;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
@@ -169,7 +171,9 @@ final class DiskSweeper {
         && !copies.isEmpty()
         && copies.stream()
             .allMatch(it -> strays.clock() - it.since() > strays.retention().toMillis())
-        && !mayBeSuccessor(file);
+        && !mayBeSuccessor(file)
+        // A disk that was given up may have returned with the logs of a run that counts as lost.
+        && catalog.readRecent(new RunByName(file.run())).filter(RunRow::isLost).isEmpty();
   }
 
   /** A restored catalog may name only the pack that this one has replaced, in the same folder. */

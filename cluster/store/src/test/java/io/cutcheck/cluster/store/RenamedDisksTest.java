@@ -187,6 +187,9 @@ class RenamedDisksTest {
           stores.catalog().execute(new LoseFile(run.logsFile()));
 
           assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).isEmpty();
+          stores.start(away);
+          stores.sleep(240);
+          assertThat(stores.namesUnder(away, "set-aside")).hasSize(1);
         });
   }
 
