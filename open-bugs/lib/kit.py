@@ -2,7 +2,7 @@
 
 Ports come from $PORT_BASE (default: 9200) upwards, 10 to a node. Exit: 0 right, 1 the bug shows, 2 no set-up.
 """
-import io, json, os, signal, socket, subprocess, sys, tarfile, tempfile, time, urllib.error, urllib.request
+import io, json, os, random, signal, socket, subprocess, sys, tarfile, tempfile, time, urllib.error, urllib.request
 from pathlib import Path
 
 ENV = {"CUTCHECK_JAVA_OPTS": "-Xmx512m", **os.environ, "AWS_EC2_METADATA_DISABLED": "true"}
@@ -183,3 +183,25 @@ def rebuild(node, *options):
     done = cutcheck("cluster", "rebuild", "--server", node.url, *options)
     print(f"rebuild {' '.join(map(str, options))}: exit {done.returncode}: {done.said[:400]}", flush=True)
     return done.returncode
+
+
+RESIDUE = "(sum(p.balance for p in procs) % 1000000007)"
+ENDLESS = f"[endless]\nquery = 'possibly {RESIDUE} * {RESIDUE} % 4 == 3'\nbudget = 100000000000000\n"
+
+
+def huge_lattice(folder):
+    rng = random.Random(1)
+    return write_run(folder, {f"n{n}": ({"balance": 0}, [{"set": {"balance": rng.randrange(10**9)}} for _ in range(50)]) for n in range(10)})
+
+
+def as_version_3_0(action):
+    """Runs the action with that release, which is built from the repository's history."""
+    sys.path.append(str(Path(__file__).resolve().parents[2] / "upgrade"))
+    from lab import has_history, launcher_of
+
+    need(has_history("a69feb80"), "this clone lacks version 3.0")
+    current, os.environ["CUTCHECK"] = os.environ["CUTCHECK"], str(launcher_of("a69feb80"))
+    try:
+        return action()
+    finally:
+        os.environ["CUTCHECK"] = current
