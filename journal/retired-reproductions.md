@@ -194,9 +194,6 @@ Nobody else has checked these yet.
 
 ## Calls and batches in 3.1
 
-`pinned-run-blocks-new-batch` can't set its case up with `CUTCHECK_LINE=main`. A batch that is sent again under its name now repeats its night, so that night still excuses the script's second failing run.
-Without that variable it exits 0. `RunIdentityTest.theRunsThatPinsKeepOfEarlierBatchesAreNotInANewOnesWay` stands in its place.
-
 | test | change |
 | --- | --- |
 | `OrdersTest`'s cancellation | a run that is asked by itself meanwhile keeps its job, and no longer makes the batch's cancellation fail |

@@ -14,7 +14,7 @@ Nights went by the batch's id, so its own record excused it.
 
 ## Fix
 
-In `NightTable`, a batch with the name of its line's last night is that night. It is held to that night's size too.
+In `NightTable`, a batch with the name of its line's last night is excused by nothing that was news to that night. [The first fix](resent-night-excuses-a-return.md) made the two one night.
 
 ## Test
 
@@ -22,4 +22,4 @@ In `NightTable`, a batch with the name of its line's last night is that night. I
 
 ## Cost
 
-A pipeline that gives every night one name has one night, which goes on failing. While a node of 3.0 leads or answers, the old rule applies.
+A pipeline that gives every night one name goes on failing for a new bug. While a node of 3.0 leads or answers, the old rule applies.

@@ -14,7 +14,7 @@ Any batch with the last night's name was taken for that night.
 
 ## Fix
 
-`NightTable.expire` notes that a night's batch has expired, and the next of its name is another night. After a deletion it is still the same night, as the contract says.
+`NightTable.expire` notes that a night's batch has expired, and the next of its name is another night. After a deletion it is [another attempt](resent-night-excuses-a-return.md).
 
 ## Test
 

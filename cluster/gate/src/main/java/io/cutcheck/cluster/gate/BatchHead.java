@@ -88,11 +88,7 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
       return BatchSize.shortfall(row, runs, Stream.of());
     }
     return suites
-        .map(
-            suite ->
-                Stream.concat(
-                    NightTable.resent(rows, suite, line, row.id()).stream(),
-                    NightTable.before(rows, suite, line, row.id()).limit(ReadRecords.MOST_NIGHTS)))
+        .map(suite -> NightTable.before(rows, suite, line, row.id()).limit(ReadRecords.MOST_NIGHTS))
         .flatMap(nights -> BatchSize.shortfall(row, runs, nights).stream())
         .findFirst();
   }

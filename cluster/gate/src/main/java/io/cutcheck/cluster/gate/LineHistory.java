@@ -54,7 +54,8 @@ final class LineHistory {
     for (NightCounts night : earlier) {
       var runs = new LinkedHashMap<Fingerprint, Integer>();
       night.failures().forEach((print, failure) -> runs.put(print, failure.runs()));
-      runs.keySet().removeIf(print -> !questions.contains(print.question()));
+      runs.keySet()
+          .removeIf(print -> !questions.contains(print.question()) || night.isRetried(print));
       all.add(new Vouched(night, runs));
     }
     return all;

@@ -55,6 +55,11 @@ final class NightCounts {
     return reported.containsKey(print) && reported.get(print).news();
   }
 
+  /** Whether it is of an earlier attempt at tonight, and is to be judged afresh. */
+  boolean isRetried(Fingerprint print) {
+    return !reported.containsKey(print) && !failures.get(print).news();
+  }
+
   /** Its failures, without those that it withholds. */
   Map<Fingerprint, Night.Reported> reported() {
     return reported;

@@ -28,14 +28,9 @@ public record ReadRecords(String suite, String line, long batchId)
    * @param exists whether the suite has any version
    * @param nights the oldest first
    * @param gates those that the batch has been through
-   * @param resent the night that it repeats, if an earlier batch of its name recorded that; or null
    */
   public record Records(
-      boolean exists,
-      List<Night> nights,
-      List<IssueRow> issues,
-      List<GateRow> gates,
-      Night resent) {}
+      boolean exists, List<Night> nights, List<IssueRow> issues, List<GateRow> gates) {}
 
   @Override
   public Records read(Rows rows) {
@@ -51,7 +46,6 @@ public record ReadRecords(String suite, String line, long batchId)
         SuiteTable.VERSIONS.hasAny(rows, suite),
         nights.reversed(),
         IssueTable.of(rows, suite),
-        GateTable.of(rows, batchId, suite),
-        line == null ? null : NightTable.resent(rows, suite, line, batchId).orElse(null));
+        GateTable.of(rows, batchId, suite));
   }
 }

@@ -28,8 +28,18 @@ record GateModel(
     }
   }
 
-  /** The gate fails if any is {@code told}. What is neither that nor {@code old} is withheld. */
-  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old) {
+  /**
+   * The gate fails if any is {@code told}. What is neither that nor {@code old} is withheld, and
+   * shows a later surge unless the night {@code isRetried}.
+   */
+  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old, boolean isRetried) {
+    /** For the next batch of its name, only the questions without news have reported anything. */
+    Recorded retried() {
+      Set<Fingerprint> news = where(batch.failing.keySet(), it -> !old.contains(it));
+      List<String> open = news.stream().map(Fingerprint::question).toList();
+      return new Recorded(batch, Set.of(), where(old, it -> !open.contains(it.question())), true);
+    }
+
     boolean reports(Fingerprint print) {
       return told.contains(print) || old.contains(print);
     }
@@ -45,7 +55,8 @@ record GateModel(
     return new Recorded(
         now,
         where(all, it -> news.contains(it) && !excused.contains(it)),
-        where(all, it -> !news.contains(it)));
+        where(all, it -> !news.contains(it)),
+        false);
   }
 
   private void judge(Sent now, String question, Set<Fingerprint> news, Set<Fingerprint> excused) {
@@ -114,7 +125,9 @@ record GateModel(
   private ModelSeries series(String question, Set<Fingerprint> prints, boolean withWithheld) {
     var series = new ModelSeries();
     for (Recorded night : nights) {
-      ModelRate rate = night.batch.rate(withWithheld ? prints : where(prints, night::reports));
+      ModelRate rate =
+          night.batch.rate(
+              withWithheld && !night.isRetried ? prints : where(prints, night::reports));
       if (rate.failed() > 0) {
         boolean told = prints.stream().anyMatch(night.told::contains);
         series.addFailing(rate, told && (prints.size() == 1 || series.isNews(rate)));

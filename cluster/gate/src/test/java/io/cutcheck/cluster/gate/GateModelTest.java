@@ -179,6 +179,12 @@ class GateModelTest {
         case 2, 3 -> history.mute(any(listed, dice));
         case 4, 5 -> history.unmute(any(listed, dice));
         case 6, 7 -> history.toggleMerge(any(listed, dice), any(listed, dice));
+        case 8 -> {
+          for (Sent next : List.of(main.next(), other.next(), batch)) {
+            history.delete(name);
+            check.after(history, next, history.gate(name, next, baseline), where + ", as " + next);
+          }
+        }
         default -> {}
       }
     }

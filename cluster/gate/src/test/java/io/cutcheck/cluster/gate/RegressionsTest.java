@@ -226,6 +226,34 @@ class RegressionsTest {
   }
 
   @Test
+  void aBugIsBackAfterItsNightWasSentAgainWithoutIt() throws Exception {
+    assertThat(List.of(attempt(10), attempt(0), gate(MAIN, 40, 10))).containsExactly(1, 0, 1);
+  }
+
+  @Test
+  void orAfterCleanNightsThatAllHadOneName() throws Exception {
+    gate(MAIN, 40, 10);
+
+    assertThat(List.of(attempt(10), attempt(0), attempt(10), attempt(10), attempt(0)))
+        .containsExactly(0, 0, 1, 1, 0);
+    assertThat(gate(PULL, 40, 10)).isOne();
+  }
+
+  @Test
+  void nightsOfOneNameShowThatABugWasMostlyFixed() throws Exception {
+    gate(MAIN, 40, 20);
+
+    assertThat(List.of(attempt(1), attempt(1), attempt(20))).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void aNightPassesOnceItIsSentAgainWithoutItsSurge() throws Exception {
+    gate(MAIN, 40, 15, 1);
+
+    assertThat(List.of(attempt(39, 1), attempt(39, 1), attempt(15, 1))).containsExactly(1, 1, 0);
+  }
+
+  @Test
   void aLineOfOneSizeMissesASingleRun() throws Exception {
     nights(2, 20);
     assertThat(played.add("lost", 19, "nn").gate("lost", MAIN)).isEqualTo(3);
@@ -364,6 +392,13 @@ class RegressionsTest {
     issues.mute(played.now(), "s", way(way).id(), null);
   }
 
+  /** Gates 40 runs on main, always under one name, and deletes them. */
+  private int attempt(int... failing) throws Exception {
+    int exit = played.gate(batch("nightly", MAIN, 40, failing), MAIN);
+    played.delete("nightly");
+    return exit;
+  }
+
   private void nights(int count, int runs, int... failing) throws Exception {
     for (int night = 0; night < count; night++) {
       gate(MAIN, runs, failing);
@@ -376,7 +411,10 @@ class RegressionsTest {
 
   private String batch(Baseline baseline, int runs, int... failing) throws Exception {
     batches++;
-    String name = "b" + batches;
+    return batch("b" + batches, baseline, runs, failing);
+  }
+
+  private String batch(String name, Baseline baseline, int runs, int... failing) throws Exception {
     var counts = new HashMap<Fingerprint, Integer>();
     IntStream.range(0, failing.length).forEach(at -> counts.put(way(at), failing[at]));
     played.add(name, runs, "xy", counts).batches.declare(played.now(), name, baseline, runs);

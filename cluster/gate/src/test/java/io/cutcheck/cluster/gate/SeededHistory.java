@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.gate.GateModel.Recorded;
 import io.cutcheck.cluster.gate.GateModel.Sent;
 import io.cutcheck.view.issues.Fingerprint;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,14 +22,16 @@ final class SeededHistory {
   /** The exit codes of one gate. */
   record Exits(int real, int model) {}
 
+  private record Named(String name, Recorded night) {}
+
   private record Kept(Sent batch, Baseline baseline) {}
 
   private final PlayedCatalog played = new PlayedCatalog();
   private final Map<String, Kept> batches = new LinkedHashMap<>();
   private final Set<Fingerprint> seen = new HashSet<>();
 
-  /** By line, and by the batch's name in order. */
-  private final Map<String, Map<String, Recorded>> lines = new HashMap<>();
+  /** By line, the oldest first. */
+  private final Map<String, List<Named>> lines = new HashMap<>();
 
   /** By issue and line. */
   private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new TreeMap<>();
@@ -36,7 +39,7 @@ final class SeededHistory {
   /** By the issue that was merged. */
   private final Map<String, Set<Fingerprint>> merges = new HashMap<>();
 
-  /** A name may be used again only for the last night of its line, with the same runs. */
+  /** A name may be used again once its batch is deleted. */
   Exits gate(String name, Sent batch, Baseline baseline) throws Exception {
     String suite = PlayedCatalog.SUITE;
     played.use("x".equals(batch.asked()) ? suite.substring(0, suite.indexOf("[y]")) : suite);
@@ -46,8 +49,11 @@ final class SeededHistory {
     seen.addAll(batch.failing().keySet());
 
     String line = baseline.nightsOf();
-    var before = new LinkedHashMap<>(lines.computeIfAbsent(line, _ -> new LinkedHashMap<>()));
-    before.remove(name);
+    List<Named> earlier = lines.computeIfAbsent(line, _ -> new ArrayList<>());
+    var before = new ArrayList<>(earlier.stream().map(Named::night).toList());
+    for (int at = earlier.size() - 1; at >= 0 && earlier.get(at).name.equals(name); at--) {
+      before.set(at, before.get(at).retried());
+    }
     KnownIssues known = known();
     var rates =
         mutes.entrySet().stream()
@@ -60,7 +66,7 @@ final class SeededHistory {
                   if (!it.getValue().containsKey(line)) {
                     its.replaceAll(
                         (print, rate) ->
-                            before.values().stream()
+                            before.stream()
                                 .map(night -> night.batch().rate(Set.of(print)))
                                 .filter(first -> first.failed() > 0)
                                 .findFirst()
@@ -70,14 +76,10 @@ final class SeededHistory {
                   return Map.copyOf(its);
                 })
             .toList();
-    Recorded night =
-        new GateModel(List.copyOf(before.values()), rates, List.copyOf(merges.values()))
-            .judge(batch);
+    Recorded night = new GateModel(before, rates, List.copyOf(merges.values())).judge(batch);
     int exit = night.told().isEmpty() ? batch.whole() ? 0 : 3 : 1;
     if (baseline.line() != null) {
-      Recorded all = lines.get(line).computeIfAbsent(name, _ -> night);
-      all.told().addAll(night.told());
-      all.old().addAll(night.old());
+      earlier.add(new Named(name, night));
     }
     return new Exits(played.gate(name, baseline), exit);
   }
@@ -102,7 +104,7 @@ final class SeededHistory {
         (line, nights) ->
             found.put(
                 line,
-                GateModel.ratesOf(issue, nights.values().stream().map(Recorded::batch).toList())));
+                GateModel.ratesOf(issue, nights.stream().map(it -> it.night.batch()).toList())));
     var general =
         GateModel.ratesOf(
             issue,

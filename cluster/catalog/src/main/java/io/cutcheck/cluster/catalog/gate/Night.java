@@ -4,9 +4,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +74,10 @@ public record Night(
       }
     }
 
+    private Reported asNoNews() {
+      return new Reported(question, wording, key, fingerprint, issue, runs, false, run, suite);
+    }
+
     private Reported plus(Reported again) {
       int most = Math.max(runs, again.runs);
       return new Reported(
@@ -90,6 +96,27 @@ public record Night(
   /** Its failures, reported or withheld. A repeated gate may have made one of them both. */
   public Stream<Reported> seen() {
     return Stream.concat(failures.stream(), Stream.ofNullable(withheld).flatMap(List::stream));
+  }
+
+  /**
+   * As a batch sees it that is sent in its place. The failures of each question that had news are
+   * withheld, and no news, so that they say nothing. Of a night of 3.0, all are.
+   */
+  Night asEarlierAttempt() {
+    Set<String> open =
+        seen()
+            .filter(it -> it.news || withheld == null)
+            .map(Reported::question)
+            .collect(Collectors.toSet());
+    return new Night(
+        batchId,
+        batch,
+        runs,
+        whole,
+        questions,
+        failures.stream().filter(it -> !open.contains(it.question)).toList(),
+        seen().filter(it -> open.contains(it.question)).map(Reported::asNoNews).toList(),
+        issueRuns);
   }
 
   /** With what a repetition of its gate has reported. That only ever adds. */

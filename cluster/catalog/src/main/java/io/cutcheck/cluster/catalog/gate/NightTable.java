@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -34,19 +35,31 @@ public final class NightTable {
 
   /**
    * The latest first: those before the batch's own, or all if it has none. They end once they take
-   * as much as one row may.
+   * as much as one row may. The first few may have its name: those are its earlier attempts.
    */
   public static Stream<Night> before(Rows rows, String suite, String line, long batchId) {
-    Long own = numberOf(rows, suite, line, batchId).map(number -> -number).orElse(null);
+    long own = NUMBERS.get(rows, batchId, suite).orElseGet(() -> 1 + lastNumber(rows, suite, line));
+    long expired = EXPIRED.get(rows, suite, line).filter(it -> it < own).orElse(0L);
+    String name = BatchTable.BY_ID.get(rows, batchId).orElse(null);
+    var isAttempt = new AtomicBoolean(true);
     var left = new AtomicLong(Transaction.LARGEST_ROW_BYTES);
     Key all = NIGHTS.key(suite, line);
     return Stream.iterate(
-            next(rows, own == null ? all : all.with(own).end(), all),
+            next(rows, all.with(-own).end(), all),
             Optional::isPresent,
             last -> next(rows, last.get().key().end(), all))
-        .map(row -> row.get().value())
-        .takeWhile(json -> left.addAndGet(-json.length) >= 0)
-        .map(json -> CatalogCodec.read(json, Night.class));
+        .map(Optional::get)
+        .takeWhile(row -> left.addAndGet(-row.value().length) >= 0)
+        .map(
+            row -> {
+              Night night = CatalogCodec.read(row.value(), Night.class);
+              isAttempt.compareAndSet(true, night.batch().equals(name) && numberOf(row) > expired);
+              return isAttempt.get() ? night.asEarlierAttempt() : night;
+            });
+  }
+
+  private static long numberOf(Row night) {
+    return -(Long) night.key().parts().getLast();
   }
 
   private static Optional<Row> next(Rows rows, Key from, Key line) {
@@ -56,7 +69,7 @@ public final class NightTable {
   /** That of the line's last night, or zero. */
   private static long lastNumber(Rows rows, String suite, String line) {
     Key all = NIGHTS.key(suite, line);
-    return next(rows, all, all).map(row -> -(Long) row.key().parts().getLast()).orElse(0L);
+    return next(rows, all, all).map(NightTable::numberOf).orElse(0L);
   }
 
   /** One that 3.0 has let a client fill beyond any row's size counts as missing. */
@@ -66,29 +79,6 @@ public final class NightTable {
         .map(json -> CatalogCodec.read(json, Night.class));
   }
 
-  /** The night that the batch repeats, if an earlier batch of its name has recorded that. */
-  public static Optional<Night> resent(Rows rows, String suite, String line, long batchId) {
-    return numberOf(rows, suite, line, batchId)
-        .flatMap(number -> get(rows, suite, line, number))
-        .filter(night -> night.batchId() != batchId);
-  }
-
-  /** A batch that has the name of its line's last night is that night, sent again. */
-  private static Optional<Long> numberOf(Rows rows, String suite, String line, long batchId) {
-    String name = BatchTable.BY_ID.get(rows, batchId).orElse(null);
-    return NUMBERS
-        .get(rows, batchId, suite)
-        .or(
-            () ->
-                Optional.of(lastNumber(rows, suite, line))
-                    .filter(last -> last > EXPIRED.get(rows, suite, line).orElse(0L))
-                    .filter(
-                        last ->
-                            get(rows, suite, line, last)
-                                .filter(it -> it.batch().equals(name))
-                                .isPresent()));
-  }
-
   /** The batch's nights stay in their line. */
   public static void detach(Transaction tx, long batchId) {
     NUMBERS.scan(tx, batchId).toList().forEach(entry -> tx.write(entry.key(), null));
@@ -96,7 +86,7 @@ public final class NightTable {
 
   /** Appends it to the line, or adds it to the night that its batch has. Returns its number. */
   static long record(Transaction tx, String suite, String line, Night night) {
-    Optional<Long> own = numberOf(tx, suite, line, night.batchId());
+    Optional<Long> own = NUMBERS.get(tx, night.batchId(), suite);
     long number = own.orElseGet(() -> 1 + lastNumber(tx, suite, line));
     Night all = get(tx, suite, line, number).map(old -> old.plus(night)).orElse(night);
     NIGHTS.put(tx, all, suite, line, -number);
