@@ -35,8 +35,10 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
     List<MutedFailure> failures = MuteRates.unrated(this::has, all);
     var rated = new ArrayList<>(renewed(null, general(failures), old));
     lines.forEach(
-        (line, nights) ->
-            rated.addAll(renewed(line, MuteRates.measure(line, failures, nights), old)));
+        (line, nights) -> {
+          List<MutedFailure> own = MuteRates.measure(line, failures, nights);
+          rated.addAll(renewed(line, withRewordings(own, failures, nights), old));
+        });
     // A node of 3.0 knows of no lines here, and takes the first.
     rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
     return rated;
@@ -53,6 +55,30 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
         MuteRates.measure(null, failures, before),
         MuteRates.measure(null, failures, MuteRates.untilEscalation(failures, before)),
         Rate.LOWEST_FIRST.reversed());
+  }
+
+  /** A wording that the line was never asked gets the rates of the one that it was asked last. */
+  private static List<MutedFailure> withRewordings(
+      List<MutedFailure> own, List<MutedFailure> failures, List<Night> nights) {
+    var all = new ArrayList<>(own);
+    for (MutedFailure had : own) {
+      List<String> asked =
+          nights.stream()
+              .flatMap(night -> night.questions().stream())
+              .filter(it -> it.question().equals(had.question()))
+              .map(Night.Asked::wording)
+              .toList();
+      failures.stream()
+          .filter(it -> it.question().equals(had.question()) && it.key().equals(had.key()))
+          .filter(it -> !asked.contains(it.wording()))
+          .filter(_ -> asked.lastIndexOf(had.wording()) == asked.size() - 1)
+          .map(
+              it ->
+                  new MutedFailure(
+                      it.question(), it.wording(), it.key(), had.failed(), had.runs(), had.line()))
+          .forEach(all::add);
+    }
+    return all;
   }
 
   /** A pull request counts only if nothing else has the issue. */
