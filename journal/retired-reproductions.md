@@ -185,8 +185,8 @@ Nobody else has checked these yet.
 
 | test | change |
 | --- | --- |
-| `MonthsOfNightsTest` | **laxer about false alarms**: by chance from 1 to 6 a month, and for new fingerprints from a thirtieth of the gates to a sixth. A returned bug's other fingerprints now count among the latter. [That is the rule's cost](nights-by-fingerprint.md). Its limits on misses stay, and it has a harder workload too |
-| `NightComparisonTest`'s same bugs with new seeds | **laxer**: it no longer counts alarms for fingerprints that no night has. With them it has 32 in 170 nights, and allowed 4 |
+| `MonthsOfNightsTest` | every gate must call new, and fail on, exactly the fingerprints that no earlier night had. Its limits on misses stay, and it has a harder workload too. **Laxer in three ways**, which are [the rule's cost](nights-by-fingerprint.md). Gates that fail only for such fingerprints were held to a thirtieth, and are 224, 217 and 96 of about 2,030, at 30, 60 and 300 runs. Alarms by chance were held to 1 a month, and now to what its seeds give: 3.4, 3.8 and 5.1. Those for a returned bug's other fingerprints counted within that 1, and now have a hundredth of the gates; they are 15, 4 and 8 in 24 months |
+| `NightComparisonTest`'s same bugs with new seeds | a fingerprint must be new on just its first night, and fail the gate then. All other alarms keep the limit of 4 in 170 nights. **Laxer** in that the limit covered both, which together are 32 |
 | its two cases of rare variants | a variant is alarming, and has one run beside ten, not two |
 | `GateRuleTest` | 18 runs on a line of 20 are short. An old mute with no earlier batch excuses nothing |
 | `GateBrowserTest`, `ReadOnlyGateBrowserTest` | "not excused" for "new or back". What was asked on the page counts only once it is gated |

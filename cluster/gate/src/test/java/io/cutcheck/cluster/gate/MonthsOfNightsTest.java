@@ -23,9 +23,11 @@ import org.junit.jupiter.params.provider.CsvSource;
  *
  * <p>A <i>miss</i> is a whole batch that shows a bug of which the line has not been told since it
  * came, returned or surged, and whose gate raises no alarm for that bug. Those in under three runs
- * are counted apart. A <i>false alarm</i> is a gate that fails with no such bug. Those for a known
- * bug that fails in a way that no night has had since it came are what the rule asks for, and are
- * counted apart too. Try other seeds with {@code -Dseed=N -Dprojects=N}.
+ * are counted apart. A <i>false alarm</i> is a gate that fails with no such bug. The rule asks for
+ * those with a fingerprint that no night has had, and the history says exactly which they are.
+ * Those for a returned bug's other fingerprints, which are indeed back, are counted apart from
+ * those by chance. The bounds on those are what these seeds give. Try other seeds with {@code
+ * -Dseed=N -Dprojects=N}.
  */
 class MonthsOfNightsTest {
   private static final int MONTHS = 6;
@@ -55,6 +57,8 @@ class MonthsOfNightsTest {
     private int gates;
     private int falseAlarms;
     private int newWays;
+    private int expectedNewWays;
+    private int returnedWays;
     private int shortNights;
     private int shortPassed;
   }
@@ -72,6 +76,7 @@ class MonthsOfNightsTest {
 
     private final Set<Integer> told = new HashSet<>();
     private final Set<Fingerprint> ways = new HashSet<>();
+    private final Set<Fingerprint> everHad = new HashSet<>();
     private final boolean isHard;
     private final Random dice;
     private final int runs;
@@ -157,6 +162,7 @@ class MonthsOfNightsTest {
       tally.shortPassed += dies && batch.whole() ? 1 : 0;
       countAlarm(gate, untold);
       ways.addAll(gate.answer().prints());
+      everHad.addAll(batch.runs().fingerprints());
       for (int bug : untold) {
         boolean caught = alarming(gate).contains(bug);
         if (bug >= flaky.size() && (caught || !dies)) {
@@ -182,10 +188,20 @@ class MonthsOfNightsTest {
 
     private void countAlarm(Gate gate, Set<Integer> untold) {
       tally.gates++;
+      var unheard = new HashSet<>(gate.tonight().runs().fingerprints());
+      unheard.removeAll(everHad);
+      NightComparison.Marks marks = gate.answer().marks();
+      assertThat(marks.novel()).isEqualTo(unheard);
+      assertThat(unheard).allMatch(gate.answer()::isAlarming);
+      tally.expectedNewWays += untold.isEmpty() && !unheard.isEmpty() ? 1 : 0;
       if (untold.isEmpty() && gate.hasUnexcused()) {
-        boolean isNewWay = !ways.containsAll(gate.answer().marks().alarming());
-        tally.newWays += isNewWay ? 1 : 0;
-        tally.falseAlarms += isNewWay ? 0 : 1;
+        if (!marks.novel().isEmpty()) {
+          tally.newWays++;
+        } else if (ways.containsAll(marks.alarming())) {
+          tally.falseAlarms++;
+        } else {
+          tally.returnedWays++;
+        }
       }
     }
 
@@ -230,8 +246,8 @@ class MonthsOfNightsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, false", "60, false", "300, false", "60, true"})
-  void noRegressionIsMissedAndFewNightsCryWolf(int runs, boolean isHard) {
+  @CsvSource({"30, false, 3.4", "60, false, 3.8", "300, false, 5.1", "60, true, 3.2"})
+  void noRegressionIsMissedAndFewNightsCryWolf(int runs, boolean isHard, double byChance) {
     long seed = Long.getLong("seed", 1);
     int projects = Integer.getInteger("projects", 4);
     var tally = new Tally();
@@ -242,7 +258,8 @@ class MonthsOfNightsTest {
     String found =
         """
         %d runs a night, %d months from seed %d, %d gates: of %d regressions %d missed and %d more \
-        in under three runs; %d false alarms by chance and %d for new ways; %d of %d short nights passed\
+        in under three runs; %d false alarms by chance, %d for new ways and %d for returned ones; \
+        %d of %d short nights passed\
         """
             .formatted(
                 runs,
@@ -254,6 +271,7 @@ class MonthsOfNightsTest {
                 tally.faint,
                 tally.falseAlarms,
                 tally.newWays,
+                tally.returnedWays,
                 tally.shortPassed,
                 tally.shortNights);
     System.out.println(found);
@@ -261,7 +279,8 @@ class MonthsOfNightsTest {
     assertThat(tally.misses).as(found).isZero();
     assertThat(tally.faint).as(found).isLessThan(tally.regressions / 100);
     assertThat(tally.shortPassed).as(found).isZero();
-    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo(6 * months);
-    assertThat(tally.newWays).as(found).isLessThanOrEqualTo(tally.gates / 6);
+    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo((int) (byChance * months));
+    assertThat(tally.newWays).as(found).isEqualTo(tally.expectedNewWays);
+    assertThat(tally.returnedWays).as(found).isLessThanOrEqualTo(tally.gates / 100);
   }
 }

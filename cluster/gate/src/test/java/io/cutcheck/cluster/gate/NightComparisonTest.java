@@ -9,6 +9,7 @@ import io.cutcheck.view.issues.NightFailures.Failure;
 import io.cutcheck.view.issues.Subjects;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -160,8 +161,10 @@ class NightComparisonTest {
   void theSameWaysWithNewSeedsSeldomRaiseAnAlarm() {
     Random dice = new Random(1);
     int alarms = 0;
+    var had = new HashSet<Fingerprint>();
     for (int night = 0; night < 200; night++) {
       if (line.nights.size() == 20) {
+        had.clear();
         line.nights.clear();
       }
       // Each key is half as common as the one before, so a new one keeps turning up.
@@ -177,15 +180,15 @@ class NightComparisonTest {
                           run + 1,
                           1))
               .toArray(Failing[]::new));
-      alarms +=
-          line.nights.size() > 3
-                  && !tonight
-                      .answer()
-                      .marks()
-                      .novel()
-                      .containsAll(tonight.answer().marks().alarming())
-              ? 1
-              : 0;
+      var alarming = new HashSet<>(tonight.answer().marks().alarming());
+      for (Fingerprint print : tonight.tonight().runs().fingerprints()) {
+        boolean isFirst = had.add(print);
+        assertThat(tonight.answer().marks().novel().contains(print)).isEqualTo(isFirst);
+        if (isFirst) {
+          assertThat(alarming.remove(print)).as("an alarm for %s", print).isTrue();
+        }
+      }
+      alarms += line.nights.size() > 3 && !alarming.isEmpty() ? 1 : 0;
     }
     assertThat(alarms).isLessThan(5);
   }
