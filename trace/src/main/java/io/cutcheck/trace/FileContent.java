@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedInputStream;
@@ -14,7 +15,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.MemoryLimitException;
@@ -121,20 +121,13 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   }
 
   private static Kind kindOf(byte[] start) {
-    if (isArchive(start) || isEmptyTar(start)) {
+    if (isArchive(start)) {
       return Kind.ARCHIVE;
     }
     if (FOREIGN_MAGIC.matcher(new String(start, ISO_8859_1)).lookingAt()) {
       return Kind.FOREIGN;
     }
     return kindOfText(start);
-  }
-
-  private static boolean isEmptyTar(byte[] all) {
-    return all.length > 0
-        && all.length < HEAD_BYTES
-        && all.length % TAR_HEADER_BYTES == 0
-        && Arrays.equals(all, new byte[all.length]);
   }
 
   private static boolean isArchive(byte[] start) {
@@ -164,6 +157,8 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
         lines++;
         next = json.nextToken();
       }
+    } catch (JsonEOFException _) {
+      return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.IDLE;
     } catch (IOException _) {
       return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.NO_LOG;
     }

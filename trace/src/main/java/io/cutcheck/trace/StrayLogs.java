@@ -1,10 +1,13 @@
 package io.cutcheck.trace;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -127,7 +130,8 @@ final class StrayLogs {
         }
         IOUtils.consume(content);
       }
-      return false;
+      IOUtils.consume(archive);
+      return !archive.hasEndOf(entries);
     }
   }
 
@@ -166,6 +170,7 @@ final class StrayLogs {
 
   /** Bounds the work that a small file can cause. */
   private final class Metered extends ProxyInputStream {
+    private final byte[] tail = new byte[1024];
     private long headerBytesLeft = Long.MAX_VALUE;
 
     Metered(InputStream plain) {
@@ -178,6 +183,27 @@ final class StrayLogs {
       ArchiveEntry next = entries.getNextEntry();
       headerBytesLeft = Long.MAX_VALUE;
       return next;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      int kept = Math.clamp(count, 0, tail.length);
+      System.arraycopy(tail, kept, tail, 0, tail.length - kept);
+      System.arraycopy(into, offset + Math.max(0, count - kept), tail, tail.length - kept, kept);
+      return count;
+    }
+
+    @Override
+    public int read(byte[] into) throws IOException {
+      return read(into, 0, into.length);
+    }
+
+    /** The library takes an archive that is cut off in a header for a whole one. */
+    boolean hasEndOf(ArchiveInputStream<?> entries) {
+      return entries instanceof ZipArchiveInputStream
+          ? new String(tail, ISO_8859_1).contains("PK\5\6")
+          : Arrays.equals(tail, new byte[tail.length]);
     }
 
     @Override

@@ -47,6 +47,12 @@ class StrayLogsTest {
         arguments("b.gz", compressed("gz", LOG)),
         arguments("b.jsonl.xz", compressed("xz", LOG)),
         arguments("b.tar", host),
+        arguments("zeroed.tar", new byte[10_240]),
+        arguments("no-end.tar", Arrays.copyOf(tar(Map.of("note", bytes("x"))), 1024)),
+        arguments("no-end.zip", Arrays.copyOf(zip("note", bytes("x")), 56)),
+        arguments(
+            "long.tar",
+            tar(Map.of("b.jsonl", bytes("{\"meta\":\"%s\"}".formatted("x".repeat(70_000)))))),
         arguments("empty.tgz", new byte[0]),
         arguments("seed-1.tar.xz", bytes("packed somehow")),
         arguments("b.bin", compressed("zstd", host)),

@@ -9,8 +9,12 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.CountAbsent;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.common.FormatLevel;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +76,20 @@ class OutcomesTest {
     client.pass(Duration.ofMinutes(2));
 
     assertThat(client.stored("trusted")).isPresent();
+  }
+
+  @Test
+  void aNodeThatLeftAtAnUnknownTimeStillHoldsTheRetentionUp() {
+    var gone = new NodeRow("w", 1, URI.create("http://w"), "", true, FormatLevel.FIRST, false);
+    client.catalog.commit(
+        tx -> {
+          NodeRow.TABLE.put(tx, gone, gone.id());
+          return null;
+        });
+
+    client.pass(Duration.ofMinutes(2));
+
+    assertThat(client.catalog.inspect(new CountAbsent(1000)::read)).isOne();
   }
 
   @Test

@@ -8,7 +8,9 @@ import java.util.Set;
 
 /** How many nodes have left within that time, and have neither returned nor been drained. */
 public record CountAbsent(long withinMillis) implements Query<Long> {
-  /** By node, the cluster's clock when it last left. */
+  /**
+   * By node, the cluster's clock when it last left. 3.0 kept none, so its absent nodes all count.
+   */
   private static final Table<Long> LEFT = new Table<>("node-left", Long.class);
 
   static void noteLeaving(Transaction tx, String node) {
@@ -22,7 +24,7 @@ public record CountAbsent(long withinMillis) implements Query<Long> {
     return NodeRow.TABLE
         .values(rows)
         .filter(node -> !node.up() && !drained.contains(node.id()))
-        .filter(node -> LEFT.get(rows, node.id()).orElse(0L) >= since)
+        .filter(node -> LEFT.get(rows, node.id()).orElse(since) >= since)
         .count();
   }
 }
