@@ -194,7 +194,8 @@ class GateBrowserTest {
     }
 
     open("runs/hard");
-    ask(ENDLESS);
+    // Another spelling, lest it go on from the suite's search and spend its own budget at once.
+    ask("possibly (sum(p.x for p in procs) + 1) % 101 == 17");
     browser.awaitText(".heading .badge", "running");
     browser.find(".work button").click();
     browser.awaitText(".heading .badge", "cancelled");
