@@ -41,10 +41,10 @@ def old_program(commit):
     return launcher_of(commit)
 
 
-def assert_reads_as_before(lab, deletion_was_open=True):
+def assert_reads_as_before(lab, deletion_was_open=True, accepted=False):
     lab.await_ready()
     eventually("the end of the upgrade", lambda: any("the upgrade is complete" in lab.log(node) for node in KEEPERS))
-    if lab.fixture.commit != "5939ae0c":  # Its failing run has expired, and only 2.1 made a note of that.
+    if lab.fixture.commit != "5939ae0c" and not accepted:  # Its failing run has expired, and only 2.1 made a note of that.
         assert read_settled(lab, "/v1/batches/aged/checks/nightly/digest")["body"]["gate"]["exit"] == 3
         assert lab.call("POST", "/admin/rebuild?accept=aged", b"")[0] == 200
     answers = json.loads((lab.folder / "answers.json").read_text())
@@ -280,4 +280,4 @@ def test_all_old_programs_refuse_the_upgraded_cluster(lab):
         shutil.rmtree(lab.data(node))
         shutil.move(kept / lab.data(node).name, lab.folder)
     lab.start(NEW)
-    assert_reads_as_before(lab)
+    assert_reads_as_before(lab, accepted=True)

@@ -57,8 +57,13 @@ class RunWarningsTest {
     for (String name : List.of("b.ndjson", "b.JSONL", "b.ndjson.gz", "Manifest.json")) {
       Path run = Files.createTempDirectory(scratch, "run");
       Files.writeString(run.resolve("a.jsonl"), LOG);
-      Files.writeString(run.resolve(name), LOG);
+      Files.writeString(run.resolve(name), "");
       assertStrictExit(run, 2);
+
+      Files.writeString(run.resolve(name), LOG);
+      Ran plain = cutcheck("check", run, "--query", QUERY);
+      assertThat(plain.exit()).isEqualTo(2);
+      assertThat(plain.out() + plain.err()).contains(name, "would be left out");
     }
   }
 

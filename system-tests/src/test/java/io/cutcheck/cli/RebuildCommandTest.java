@@ -74,7 +74,8 @@ class RebuildCommandTest {
           List.of("runs", "batches", "batches/new", "batches/new/checks/s", "batches/old"));
       paths.addAll(List.of("runs/deleted", "runs/member", "runs/pinned", "runs/kept", "suites/s"));
       paths.addAll(List.of("suites/s@v1", "suites/s/issues", "batches/next/checks/s/gate"));
-      api.get("/v1/batches/new/checks/s?wait=60").is(200);
+      api.get("/v1/runs/replaced/checks/s?wait=60").is(200);
+      api.get("/v1/runs/kept/checks/s?wait=60").is(200);
       assertThat(gate(cluster, "new", "--line")).isOne();
       api.put("/v1/batches/next", "{\"runs\": 1}").is(201);
       api.put("/v1/runs/replaced?suite=s&batch=next", tar(true)).is(200);
