@@ -10,11 +10,11 @@ An independent test of the shipped suites.
 
 ## Cause
 
-`unset` could declare a name but no value, and only by its default spelling. An including file could not add to it.
+`unset` could declare a name but no value, and only by its default spelling.
 
 ## Fix
 
-`unset` may name a parameter, which declares its strings as names and as values. A file without questions gives its `unset` to those that it includes. Since such a declaration hides a wrong parameter, the suites have questions that fail on unknown words, and a missing map or field is `invalid` if the run has another that could be it.
+`unset` may name a parameter, which declares its strings as names and as values. Since such a declaration hides a wrong parameter, the suites have questions that fail on unknown words, and a missing map or field is `invalid` if the run has another that could be it.
 
 A new key in a suite would have been refused by older nodes during an upgrade. They take `"$name"` for a variable that nobody reads.
 

@@ -14,14 +14,12 @@ A file's `skew` and `unset` applied to its own questions only, even if it had no
 
 ## Fix
 
-In a file without questions, both apply to the questions that it includes. In any file, the bound also reaches the included questions that have `before` or `linearizable`, since those pass falsely without it. The nearest bound wins, and two that disagree refuse the suite.
-
-This departs from the documented "their own file only" just where that was void or gave a false pass. Letting every question inherit would have weakened included questions that today are checked under all schedules.
+The suite is refused if an included question has no bound and could pass for lack of it. The message gives both readings, and how to write each. The first fix handed the bound down, which [hid violations](included-question-inherits-skew.md).
 
 ## Test
 
-`IncludesTest.aSkewBesideAnIncludeReachesItsQuestions` and `aFileWithoutQuestionsDeclaresUnsetForThoseThatItIncludes`, which failed before.
+`IncludesTest.aSkewThatMayBeMeantForAnIncludedQuestionIsRefused`, which also tries each way out.
 
 ## Cost
 
-Such suites change their meaning. An included file can keep its own with `skew = inf`.
+Such a suite needs `--skew`, or the line in another place.

@@ -1,63 +1,47 @@
 package io.cutcheck.query;
 
-import io.cutcheck.query.QuestionTable.FileSettings;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The {@code skew} and {@code unset} that a file's questions get from the files that include it. A
- * file without questions can only mean them for those. Any other keeps them to itself, except that
- * a question about order always gets the bound, without which it would pass falsely.
+ * A file's {@code skew} applies to its own questions only, but is easily meant for those that it
+ * includes. Handing it down would hide violations, and so may dropping it, so that is refused.
  */
 final class IncludingFiles {
-  private record Includer(
-      Path file, Set<Path> below, FileSettings settings, boolean hasQuestions) {}
+  private record Includer(Path file, ClockSkew skew) {}
 
-  /** Each comes after those that it includes. */
-  private final List<Includer> includers = new ArrayList<>();
+  private final Map<Path, Includer> boundedIncluderOf = new HashMap<>();
 
-  void add(Path file, Set<Path> below, FileSettings settings, boolean hasQuestions) {
-    if (!below.isEmpty()) {
-      includers.add(new Includer(file, below, settings, hasQuestions));
+  void add(Path file, Set<Path> below, ClockSkew skew) {
+    if (skew.bound().isPresent()) {
+      below.forEach(it -> boundedIncluderOf.putIfAbsent(it, new Includer(file, skew)));
     }
   }
 
-  /** A file's settings with the names that are declared for it. The outermost type wins. */
-  FileSettings withUnset(Path file, FileSettings own) {
-    Map<String, UnsetType> unset = new HashMap<>(own.unset());
-    includers.stream()
-        .filter(it -> !it.hasQuestions && it.below.contains(file))
-        .forEach(it -> unset.putAll(it.settings.unset()));
-    return new FileSettings(own.path(), Map.copyOf(unset), own.skew());
+  /** For a question of this file, for which no skew is given. */
+  void requireOneReading(Question question, Path file) throws SuiteError {
+    if (boundedIncluderOf.get(file) instanceof Includer includer
+        && mayFailOnlyIfBounded(question)) {
+      throw new SuiteError(
+          ("%1$s: is skew = %2$s in %3$s meant for this included question too? If so, give --skew"
+               + " %2$s, or put that line at the top of %4$s. If not, move it into the tables of"
+               + " the questions that it is for")
+              .formatted(question.name(), includer.skew, includer.file, file));
+    }
   }
 
-  /** The nearest bound for a question of this file that has none. */
-  ClockSkew skewOf(Question question, Path file) throws SuiteError {
-    boolean aboutOrder =
-        question
+  /** A bound adds order, and takes away cuts and schedules that a pass may rest on. */
+  private static boolean mayFailOnlyIfBounded(Question question) {
+    Expectation expect = question.expect();
+    return expect.isMetBy(Status.AVOIDABLE) && !expect.isMetBy(Status.HELD)
+        || question.query().modality() == Modality.POSSIBLY
+            && expect.isMetBy(Status.HELD)
+            && !expect.isMetBy(Status.NEVER_HELD)
+        || question
             .query()
             .predicate()
             .contains(it -> it instanceof Expr.Before || it instanceof Tabular.NotLinearizable);
-    List<Includer> nearest = new ArrayList<>();
-    for (Includer includer : includers) {
-      if (includer.settings.skew().isPresent()
-          && includer.below.contains(file)
-          && (aboutOrder || !includer.hasQuestions)
-          && Lists.none(nearest, nearer -> includer.below.contains(nearer.file))) {
-        nearest.add(includer);
-        if (!includer.settings.skew().equals(nearest.getFirst().settings.skew())) {
-          throw new SuiteError(
-              "%s: %s and %s disagree on its skew; keep one of the two"
-                  .formatted(question.name(), nearest.getFirst().file, includer.file));
-        }
-      }
-    }
-    return nearest.isEmpty()
-        ? ClockSkew.UNBOUNDED
-        : nearest.getFirst().settings.skew().orElseThrow();
   }
 }

@@ -31,7 +31,6 @@ public final class SuiteReader {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private final Parameters parameters = new Parameters();
   private final IncludingFiles includers = new IncludingFiles();
-  private final Map<Path, QuestionTable.FileSettings> settingsOfFile = new HashMap<>();
   private final List<Definition> definitions = new ArrayList<>();
 
   /**
@@ -116,22 +115,24 @@ public final class SuiteReader {
     if (!stored) {
       UnusedDefinitions.requireSound(shared, questions);
     }
-    return new Suite(chosen(questions), reproduce);
+    return new Suite(unambiguous(chosen(questions)), reproduce);
+  }
+
+  private List<Question> unambiguous(List<Question> chosen) throws SuiteError {
+    for (Question question : chosen) {
+      Entry entry = entries.get(question.name());
+      if (entry.table().skew(overrides.skew()).isEmpty()) {
+        includers.requireOneReading(question, entry.identity());
+      }
+    }
+    return chosen;
   }
 
   private Question question(Entry entry, Definitions shared) throws SuiteError {
-    QuestionTable own = entry.table();
-    if (!settingsOfFile.containsKey(entry.identity())) {
-      QuestionTable.FileSettings settings = includers.withUnset(entry.identity(), own.file());
-      settingsOfFile.put(entry.identity(), settings);
-      parts += settings.unset().size() - own.file().unset().size();
-    }
-    var table = new QuestionTable(own.name(), own.keys(), settingsOfFile.get(entry.identity()));
+    QuestionTable table = entry.table();
     Question question = resolved(table.question(shared), shared);
     parts += table.parts(question);
-    Optional<ClockSkew> skew = table.skew(overrides.skew());
-    return question.withSkew(
-        skew.isPresent() ? skew.get() : includers.skewOf(question, entry.identity()));
+    return question.withSkew(table.skew(overrides.skew()).orElse(ClockSkew.UNBOUNDED));
   }
 
   private Question resolved(Question question, Definitions shared) {
@@ -220,7 +221,7 @@ public final class SuiteReader {
       definitions.add(Definition.parse(entry.getKey(), text));
     }
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
-    includers.add(identity, below, usual, !top.isEmpty());
+    usual.skew().ifPresent(skew -> includers.add(file, below, skew));
     for (Map.Entry<String, Object> table : top.entrySet()) {
       String name = table.getKey();
       Entry entry =

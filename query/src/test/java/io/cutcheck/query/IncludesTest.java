@@ -77,51 +77,46 @@ class IncludesTest {
         .containsExactly(folder.resolve("lib/runs/bad"));
   }
 
-  /** The bounds are those of a plain question, two about order, and one with its own. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '@',
       textBlock =
           """
-          skew = 10;include = ['lib/timed.toml']                              @ 10 10 10 3
-          skew = 10;include = ['lib/timed.toml'];[own];query = 'lowest 1'     @ inf 10 10 3 10
-          skew = 10;include = ['lib/five.toml']                               @ 5 5 5 3
-          include = ['lib/timed.toml', 'lib/five.toml']                       @ 5 5 5 3
-          include = ['lib/five.toml', 'lib/six.toml']                         @
+          query = 'possibly any(not before(a, b) for a in events for b in events)'
+          query = 'definitely not linearizable(write(1, 1, e) for e in events)'
+          query = 'definitely ended';expect = 'avoidable'
+          query = 'possibly ended';expect = 'held'
           """)
-  void aSkewBesideAnIncludeReachesItsQuestions(String lines, String bounds) throws Exception {
-    write(
-        "lib/timed.toml",
-        """
-        plain.query = 'possibly ended'
-        ordered.query = 'possibly cycle((1, 1) for a in events for b in events if before(a, b))'
-        register.query = 'definitely not linearizable(write(1, 1, e) for e in events)'
-        bounded = { query = 'possibly ended', skew = 3 }
-        """);
-    write("lib/five.toml", "skew = 5;include = ['timed.toml']");
-    write("lib/six.toml", "skew = 6;include = ['timed.toml']");
-    if (bounds == null) {
-      assertThatThrownBy(() -> read(lines, Map.of())).hasMessageContaining("disagree on its skew");
-    } else {
-      assertThat(read(lines, Map.of()).questions())
-          .map(it -> it.skew().toString())
-          .containsExactly(bounds.split(" "));
+  void aSkewThatMayBeMeantForAnIncludedQuestionIsRefused(String question) throws Exception {
+    write("lib/timed.toml", "[timed];" + question);
+    String include = "include = ['lib/timed.toml']";
+    String withOwn = include + ";[own];query = 'lowest 1'";
+    for (String lines : List.of(include, withOwn)) {
+      assertThatThrownBy(() -> read("skew = 10;" + lines, Map.of()))
+          .hasMessageContainingAll("--skew 10", "timed.toml", "into the tables");
     }
+
+    Path file = write("suite.toml", "skew = 10;" + include);
+    var flag = new Suite.Overrides(Optional.of(ClockSkew.parse("10")), Map.of(), List.of());
+    assertThat(bounds(new SuiteReader(flag).read(Files.readString(file), file)))
+        .containsExactly("10");
+    assertThat(bounds(read(withOwn + ";skew = 10", Map.of()))).containsExactly("inf", "10");
+    assertThat(bounds(read("skew = 10;" + withOwn, Map.of(), new Glob("own"))))
+        .containsExactly("10");
+    write("lib/timed.toml", "skew = 10;[timed];" + question);
+    assertThat(bounds(read("skew = 10;" + include, Map.of()))).containsExactly("10");
   }
 
   @Test
-  void aFileWithoutQuestionsDeclaresUnsetForThoseThatItIncludes() throws Exception {
-    Suite suite =
-        read(
-            "unset = { theirs = '', more = 0 };include = ['lib/left.toml'];[define];from_top = '4'",
-            Map.of());
-    assertThat(suite.questions())
-        .hasSize(2)
-        .allSatisfy(
-            it -> {
-              assertThat(it.unset()).containsOnlyKeys("theirs", "more");
-              assertThat(it.unset().get("theirs").sample()).isEqualTo("\"\"");
-            });
+  void aFileWithoutQuestionsHandsNoSettingDown() throws Exception {
+    write("lib/plain.toml", "plain.query = 'possibly ended'");
+    Suite suite = read("skew = 10;unset = { more = 0 };include = ['lib/plain.toml']", Map.of());
+    assertThat(bounds(suite)).containsExactly("inf");
+    assertThat(suite.questions().getFirst().unset()).isEmpty();
+  }
+
+  private static List<String> bounds(Suite suite) {
+    return suite.questions().stream().map(it -> it.skew().toString()).toList();
   }
 
   @Test
