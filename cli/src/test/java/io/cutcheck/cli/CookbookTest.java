@@ -65,6 +65,8 @@ class CookbookTest {
       leader_append_only   | n2 | "set":{"applied":2, | "set":{"log_term":{"1":2},"applied":2,
       log_matching         | n3 | "state_hash":0} | "state_hash":0,"log_term":{"2":2},"log_hash":{"2":666}} | "set":{"term":2, | "set":{"log_term":null,"log_hash":null,"term":2,
       leader_completeness  | n3 | "commit":0 | "commit":1,"log_term":{"1":0},"log_hash":{"1":666}
+      leader_completeness  | n1 | "role":"follower","term":2, | "role":"leader","term":3,"commit":2,"applied":2,
+      log_matching         | n3 | "log_term":{"1":1,"2":2},"log_hash":{"1":101 | "log_hash":{"1":666
       state_machine_safety | n3 | "applied":0,"state_hash":0 | "applied":1,"state_hash":66 | "set":{"term":2, | "set":{"applied":0,"state_hash":0,"term":2,
       atomicity            | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"} | bank-b | "t2":"aborted" | "t1":"aborted","t2":"aborted"
       stale_read           | writer | "recv":["written1"] | "label":"gave up" | backup | "version":1 | "version":0

@@ -32,6 +32,7 @@ final class RaftHistory {
   private final Map<String, ReplicaState> latest = new HashMap<>();
   private boolean termFell;
   private boolean leaderRewrote;
+  private boolean committedBeyondLog;
 
   void add(ReplicaState state) {
     ReplicaState before = latest.getOrDefault(state.name, state);
@@ -42,7 +43,15 @@ final class RaftHistory {
     states.add(state);
   }
 
-  List<Truth> truths() {
+  void addCommitBeyondLog() {
+    committedBeyondLog = true;
+  }
+
+  List<Truth> truths(boolean termsAreLogged) {
+    boolean hasEntries = states.stream().anyMatch(it -> !it.log.isEmpty());
+    if (!termsAreLogged) {
+      return List.of(Truth.of(hasEntries, "raft_log*"));
+    }
     boolean twoLeaders =
         anyPair((a, b) -> a.leads && b.leads && a.term == b.term && !a.name.equals(b.name));
     boolean twoVotes =
@@ -65,10 +74,10 @@ final class RaftHistory {
             || twoVotes
             || termFell
             || leaderRewrote
+            || committedBeyondLog
             || incomplete
             || diverged
             || anyPair(RaftHistory::mismatch);
-    boolean hasEntries = states.stream().anyMatch(it -> !it.log.isEmpty());
     return List.of(
         Truth.of(twoLeaders, "raft_election_safety"),
         Truth.of(twoVotes, "raft_one_vote_a_term"),

@@ -23,7 +23,10 @@ final class RaftSimulator {
     OBEYS_OLD_LEADER,
     SKIPS_CONSISTENCY_CHECK,
     CORRUPTS_SNAPSHOT,
-    LEADER_TRUNCATES
+    LEADER_TRUNCATES,
+    COMMITS_BEYOND_LOG,
+    OVERWRITES_UNAPPLIED,
+    LOGS_NO_TERMS
   }
 
   private static final class Member {
@@ -34,6 +37,7 @@ final class RaftSimulator {
     private List<LogItem> log = List.of();
     private int snapshot;
     private int commit;
+    private int claimedCommit;
     private int corruption;
     private int mostLogged;
 
@@ -81,7 +85,7 @@ final class RaftSimulator {
       }
     }
     simulation.settle();
-    return history.truths();
+    return history.truths(bug != ReplicaBug.LOGS_NO_TERMS);
   }
 
   private void wake(Member self, Step step) {
@@ -96,6 +100,11 @@ final class RaftSimulator {
               ? self.log.subList(0, self.commit)
               : Lists.concat(self.log, List.of(new LogItem(self.term, 1009 * ++commands)));
       replicate(self, step);
+    } else if (bug == ReplicaBug.OVERWRITES_UNAPPLIED && self.snapshot < self.commit) {
+      // No other entry has this term, so the logs still match.
+      self.log =
+          Lists.concat(
+              self.log.subList(0, self.commit - 1), List.of(new LogItem(1000 + ++commands, 0)));
     } else if (simulation.chance(stormy ? 70 : 50)) {
       campaign(self, step);
     }
@@ -166,6 +175,13 @@ final class RaftSimulator {
 
   private boolean append(Member self, ReplicaState leader, int snapshot, int after) {
     self.role = "follower";
+    if (bug == ReplicaBug.COMMITS_BEYOND_LOG
+        && self.snapshot < self.log.size()
+        && self.log.size() < leader.commit()) {
+      self.claimedCommit = leader.commit();
+      history.addCommitBeyondLog();
+      return false;
+    }
     List<LogItem> theirs = leader.log();
     boolean matches = self.state().startsWith(theirs.subList(0, after));
     if (!matches && after == snapshot && snapshot > self.commit) {
@@ -218,11 +234,19 @@ final class RaftSimulator {
       terms.putAll(fields(index, has ? self.log.get(index - 1).term() : null));
       hashes.putAll(fields(index, has ? self.log.subList(0, index).hashCode() : null));
     }
+    int commit = Math.max(self.commit, self.claimedCommit);
+    boolean lags = bug == ReplicaBug.OVERWRITES_UNAPPLIED && !self.state().leads();
     step.set("role", self.role, "term", self.term, "voted_for", self.vote)
-        .set("log_term", terms, "log_hash", hashes, "commit", self.commit, "applied", self.commit);
+        .set("log_hash", hashes, "commit", commit, "applied", lags ? self.snapshot : commit);
+    if (bug != ReplicaBug.LOGS_NO_TERMS) {
+      step.set("log_term", terms);
+    }
     // The hash of an empty machine need not be logged from the start.
     if (step.time > 1) {
-      step.set("state_hash", self.state().machine());
+      // These must show in the logs, since no other replica need stop at the same index.
+      boolean hidden =
+          bug == ReplicaBug.COMMITS_BEYOND_LOG || bug == ReplicaBug.OVERWRITES_UNAPPLIED;
+      step.set("state_hash", hidden ? 0 : self.state().machine());
     }
   }
 

@@ -120,6 +120,6 @@ class SharedSuitesTest {
             """
                 .formatted(SUITES));
     assertThat(cutcheck("check", run, "--suite", suite, "--only", "raft_*").out())
-        .endsWith("2 as expected, 7 failed\n");
+        .endsWith("3 as expected, 7 failed\n");
   }
 }
