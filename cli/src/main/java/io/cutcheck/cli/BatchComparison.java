@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -107,9 +108,7 @@ final class BatchComparison {
   /** As its sender called it. */
   private static String nameOf(VerdictRow row, Side side) {
     String run = row.isRejected() ? row.run().replaceFirst("\\+(again|twice)$", "") : row.run();
-    return run.endsWith("@" + side.batch)
-        ? run.substring(0, run.length() - side.batch.length() - 1)
-        : run;
+    return run.replaceFirst("(@" + Pattern.quote(side.batch) + ")+$", "");
   }
 
   List<String> lines() {
