@@ -87,14 +87,57 @@ class RunIdentityTest {
   void itIsTheLogsThatMakeAnotherFormAndNeitherTheNameNorTheTar() throws Exception {
     Path run = run("e/disk-copy", ".");
     gate("e", run, "--runs=2");
-    try (var packed = new GZIPOutputStream(Files.newOutputStream(run.resolve("a.jsonl.gz")))) {
-      Files.copy(run.resolve("a.jsonl"), packed);
-    }
-    Files.delete(run.resolve("a.jsonl"));
+    compress(run);
 
     assertThat(gate("e", Files.createSymbolicLink(run.resolveSibling("e-latest"), run)))
         .isEqualTo(3);
     assertThat(gate("e", run("e/disk-backup", "z"))).isZero();
+  }
+
+  @Test
+  void anExpiredRunIsNeitherReplacedByAnotherFromItsFolderNorCountedTwice() throws Exception {
+    try (var brief = TestCluster.up(folder.resolve("brief"), 1, "--retention-passed", "1s")) {
+      var own = new Team("pay", folder, List.of("--server=" + brief.servers()));
+      Path work = run("g/work", ".");
+      int[] exits = {3, 3, 0};
+      for (int at = 0; at < exits.length; at++) {
+        if (at > 0) {
+          Eventually.holds(
+              "the first run has expired",
+              () -> brief.api(0).persist("/v1/batches/pay-g").json().path("expired").asInt() == 1);
+        }
+        run("g/work", at < 2 ? "." : "z");
+        Path link = Files.createSymbolicLink(work.resolveSibling("g-" + at), work);
+
+        assertThat(own.submit("g", "", link, "--runs=2", "--fail-on-new").exit())
+            .as("%s", link)
+            .isEqualTo(exits[at]);
+      }
+    }
+  }
+
+  @Test
+  void aLinkIsKnownThoughAnotherRunHasComeFromALikeNamedPath() throws Exception {
+    Path run = run("h/h-disk", ".");
+    gate("h", run, "--runs=3");
+    gate("h", run("h/h-disk-copy", "z"));
+
+    assertThat(gate("h", Files.createSymbolicLink(run.resolveSibling("h-latest"), run)))
+        .isEqualTo(3);
+    assertThat(gate("h", run("h/h-disk-backup", "v"))).isZero();
+  }
+
+  @Test
+  void anUploadThatMayNotBeRenamedIsComparedByItsLogsToo() throws Exception {
+    Path run = run("i/work", ".");
+    String path = "/v1/runs/%s?batch=pay-i&origin=machine.work";
+    cluster.api(0).persist("PUT", path.formatted("i-1"), tar(run));
+    compress(run);
+    cluster.api(0).persist("PUT", path.formatted("i-latest"), tar(run));
+    cluster.api(0).persist("PUT", path.formatted("i-2"), tar(run("i/next", "z")));
+
+    assertThat(rejected("i")).containsExactly("i-latest+twice");
+    assertThat(cluster.api(0).persist("/v1/batches/pay-i").json().path("runs")).hasSize(3);
   }
 
   @Test
@@ -120,6 +163,7 @@ class RunIdentityTest {
     Path fixed = run("d/fixed/d-1", "z");
 
     assertThat(gate("d", fixed, "--runs=1")).isZero();
+    assertThat(team.command("compare", "pay-main", "pay-d").out()).contains("1 seed in both");
     assertThat(gate("d", fixed, "--runs=2")).isEqualTo(3);
   }
 
@@ -186,6 +230,13 @@ class RunIdentityTest {
         run.resolve("a.jsonl"),
         Files.readAllBytes(team.runs(letter).getFirst().resolve("a.jsonl")));
     return run;
+  }
+
+  private static void compress(Path run) throws IOException {
+    try (var packed = new GZIPOutputStream(Files.newOutputStream(run.resolve("a.jsonl.gz")))) {
+      Files.copy(run.resolve("a.jsonl"), packed);
+    }
+    Files.delete(run.resolve("a.jsonl"));
   }
 
   private static byte[] tar(Path run) throws Exception {

@@ -10,7 +10,8 @@ import java.util.Optional;
  *
  * @param sender the machine
  * @param place the run's path, with links followed, and without what only tells its form
- * @param name the one that the upload came under, if it is stored as another; else null
+ * @param name the run's other one, or null: that which the upload came under if it is stored as a
+ *     member, or that member's if the upload may not be renamed
  */
 public record UploadOrigin(String sender, String place, String name) {
   public static final String RULE = "\\w{1,32}\\.\\w{1,32}";
@@ -27,7 +28,7 @@ public record UploadOrigin(String sender, String place, String name) {
         .map(parts -> new UploadOrigin(parts[0], parts[1], null));
   }
 
-  public UploadOrigin sentAs(String run) {
+  public UploadOrigin alsoNamed(String run) {
     return new UploadOrigin(sender, place, run);
   }
 

@@ -95,8 +95,13 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    if (usual.neighbour() instanceof RunRow same && intake.hasLogsOf(tar, same)) {
-      return arrived(sent.from(sent.origin().sentAs(usual.name())), same.name(), same, tar);
+    for (RunRow same : usual.neighbours()) {
+      if (intake.hasLogsOf(tar, same)) {
+        return qualify
+            ? arrived(sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar)
+            : arrived(
+                sent.from(sent.origin().alsoNamed(same.name())), usual.name(), usual.run(), tar);
+      }
     }
     UploadTargets.Place place = usual.dependsOnTar() ? usual.forTar(tar.blob().hash()) : usual;
     return arrived(sent, place.name(), place.run(), tar);

@@ -18,10 +18,13 @@ public final class MemberTable {
   /** By the batch's id and the run's name. */
   public static final Table<MemberRow> MEMBERS = new Table<>("member", MemberRow.class);
 
-  /** The name of the last member from each place, by the batch's id and that place. */
+  /** Members' names, by the batch's id and the place that they came from, the latest first. */
   private static final Table<String> BY_PLACE = new Table<>("member-place", String.class);
 
   private static final int MOST_WARNINGS = 3;
+
+  /** A harness may write all its seeds to one folder, and each comparison reads two runs. */
+  private static final int MOST_NEIGHBOURS = 4;
 
   private MemberTable() {}
 
@@ -34,7 +37,7 @@ public final class MemberTable {
     BatchRow row = BatchTable.require(tx, batch);
     KeptRuns.remove(tx, batch, run.name());
     Optional<MemberRow> own = MEMBERS.get(tx, row.id(), run.name());
-    List<MemberRow> twins = own.isPresent() ? List.of() : twins(tx, row, run, upload);
+    List<MemberRow> twins = own.isPresent() ? List.of() : twins(tx, row, upload);
     MemberRow old =
         own.or(() -> twins.stream().filter(MemberRow::expired).findFirst()).orElse(null);
     String hash = run.facts().tar().hash();
@@ -92,30 +95,36 @@ public final class MemberTable {
    * The members that are this run under another name. The upload is late if one has joined
    * meanwhile, since that name would have been chosen.
    */
-  private static List<MemberRow> twins(
-      Transaction tx, BatchRow batch, RunRow run, RunUpload upload) {
+  private static List<MemberRow> twins(Transaction tx, BatchRow batch, RunUpload upload) {
     var twins = new ArrayList<MemberRow>();
     OtherNames.in(tx, MEMBERS, batch, upload.run())
         .forEach(name -> MEMBERS.get(tx, batch.id(), name).ifPresent(twins::add));
-    Optional<MemberRow> neighbour = from(tx, batch.id(), upload.call().origin());
-    Stream.concat(twins.stream(), neighbour.stream())
+    UploadOrigin origin = upload.call().origin();
+    List<MemberRow> neighbours = from(tx, batch.id(), origin);
+    Stream.concat(twins.stream(), neighbours.stream())
         .forEach(it -> upload.call().set(tx, it.setAt(), true, "the run " + it.run()));
-    // The node has compared the logs of one that is stored. Of another only its size is left.
-    neighbour
+    // The node names a stored one that has the same logs. Of another only its tars are known.
+    neighbours.stream()
         .filter(
             it ->
-                it.expired()
-                    ? it.events() == run.facts().events()
-                    : it.tars().anyMatch(upload.receivedHash()::equals))
-        .ifPresent(twins::add);
+                it.run().equals(origin.name()) || it.tars().anyMatch(upload.receivedHash()::equals))
+        .forEach(twins::add);
     return twins;
   }
 
-  /** The last member that came from the same place. The origin may be null. */
-  public static Optional<MemberRow> from(Rows rows, long batchId, UploadOrigin origin) {
-    return Optional.ofNullable(origin)
-        .flatMap(it -> BY_PLACE.get(rows, batchId, it.place()))
-        .flatMap(name -> MEMBERS.get(rows, batchId, name));
+  /** The last members that came from the same place, the latest first. The origin may be null. */
+  public static List<MemberRow> from(Rows rows, long batchId, UploadOrigin origin) {
+    return origin == null
+        ? List.of()
+        : BY_PLACE
+            .values(rows, batchId, origin.place())
+            .limit(MOST_NEIGHBOURS)
+            .flatMap(name -> MEMBERS.get(rows, batchId, name).stream())
+            .toList();
+  }
+
+  private static Object[] placeKey(long batchId, UploadOrigin origin, MemberRow member) {
+    return new Object[] {batchId, origin.place(), Long.MAX_VALUE - member.setAt(), member.run()};
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {
@@ -124,7 +133,7 @@ public final class MemberTable {
     Optional.ofNullable(old).ifPresent(it -> unindex(tx, batch.id(), it));
     MEMBERS.put(tx, member, batch.id(), member.run());
     if (member.sent().origin() instanceof UploadOrigin origin) {
-      BY_PLACE.put(tx, member.run(), batch.id(), origin.place());
+      BY_PLACE.put(tx, member.run(), placeKey(batch.id(), origin, member));
     }
     TagIndex.update(tx, member.run(), indexed(old), indexed(member));
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
@@ -172,9 +181,8 @@ public final class MemberTable {
     if (member.expired()) {
       ExpiredMembers.remove(tx, batchId, member.run());
     }
-    if (member.sent().origin() instanceof UploadOrigin origin
-        && BY_PLACE.get(tx, batchId, origin.place()).equals(Optional.of(member.run()))) {
-      BY_PLACE.delete(tx, batchId, origin.place());
+    if (member.sent().origin() instanceof UploadOrigin origin) {
+      BY_PLACE.delete(tx, placeKey(batchId, origin, member));
     }
   }
 

@@ -46,13 +46,17 @@ public record UploadTargets(
    * @param otherwise the free name that is to be used unless the upload is that run's very tar; or
    *     null
    * @param byTar the places of further tars that are stored already, by their hashes
-   * @param neighbour the batch's run from the same place, which the upload is if it has its logs;
-   *     or null
+   * @param neighbours the batch's runs from the same place. The upload is one if it has its logs
    */
   public record Place(
-      String name, RunRow run, String otherwise, Map<String, Place> byTar, RunRow neighbour) {
+      String name,
+      RunRow run,
+      String otherwise,
+      Map<String, Place> byTar,
+      List<RunRow> neighbours) {
     public Place {
       byTar = byTar == null ? Map.of() : byTar;
+      neighbours = neighbours == null ? List.of() : neighbours;
     }
 
     static Place of(Rows rows, String name) {
@@ -75,7 +79,9 @@ public record UploadTargets(
   @Override
   public Targets read(Rows rows) {
     Optional<BatchRow> row =
-        qualify && batch != null ? BatchTable.BATCHES.get(rows, batch) : Optional.empty();
+        batch != null && (qualify || !origins.isEmpty())
+            ? BatchTable.BATCHES.get(rows, batch)
+            : Optional.empty();
     return new Targets(
         new CheckTarget(null, batch, suite).read(rows),
         runs.stream().map(run -> place(rows, row, run)).toList());
@@ -84,12 +90,19 @@ public record UploadTargets(
   /** A run that the batch has keeps the name that it has there. */
   private Place place(Rows rows, Optional<BatchRow> row, String name) {
     Place asked = Place.of(rows, name);
-    if (!qualify
-        || batch == null
+    if (batch == null
         || asked.run != null
             && asked.run.batches().contains(batch)
             && !KeptRuns.KEPT.has(rows, batch, name)) {
       return asked;
+    }
+    List<RunRow> neighbours =
+        row.stream()
+            .flatMap(it -> MemberTable.from(rows, it.id(), origins.get(name)).stream())
+            .flatMap(member -> RunTable.find(rows, member.run(), member.runId()).stream())
+            .toList();
+    if (!qualify) {
+      return new Place(name, asked.run, null, null, neighbours);
     }
     if (row.flatMap(it -> OtherNames.longer(rows, MemberTable.MEMBERS, it, name).findFirst())
             .orElse(null)
@@ -97,12 +110,8 @@ public record UploadTargets(
       return Place.of(rows, qualified);
     }
     var byTar = new HashMap<String, Place>();
-    RunRow neighbour =
-        row.flatMap(it -> MemberTable.from(rows, it.id(), origins.get(name)))
-            .flatMap(member -> RunTable.find(rows, member.run(), member.runId()))
-            .orElse(null);
     return new Place(
-        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar, neighbour);
+        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar, neighbours);
   }
 
   /**
