@@ -200,3 +200,18 @@ Nobody else has checked these yet.
 | `PlainCatalog` | it has wishes, prefixes, the deletion of expired runs, and replacements that end as the expired run did |
 | `GateBrowserTest`'s Cancel | the batch's button is tried on a check that the batch has asked for, not the run |
 | `Api`, `audit/api.py`, `audit/race_clients.py` | they repeat a `DELETE` that gets 428 with `Cutcheck-Sent-At`, but only if they have sent that path a `DELETE` before |
+
+## Files, importers and libraries in 3.1
+
+| test | change | checked by somebody else |
+| --- | --- | --- |
+| `FolderOfRunsTest` | names and counts no longer make runs. Its cases of archives inside a run moved to `StrayLogsTest` | yes; two cases that had been dropped are back |
+| `ManyRunsTest`, `ShiVizFilesTest`, `ProcessLogTest`, `ResultPathsTest` | they expect a refusal, where they expected a guess or a warning | yes |
+| `RunWarningsTest` | a misnamed log rejects its run, and an empty file of that name warns | not yet |
+| `ObjectStoreTest` | a node on a bucket has `store/ensemble.json`, and nothing else there | not yet |
+| `RebuildCommandTest`'s first case | it waits for the runs' checks. A batch's summary ignores `wait`, so under load the gate came too early | not yet |
+| `TreeLockTest` | it has a member of its own, in place of the fixture's, whose sessions end at any moment | not yet |
+| `GateBrowserTest`'s Cancel | its query is spelt otherwise than the suite's. It failed once under load, probably because it resumed that search and ended unseen. That cause is not proved | not yet |
+| `test_all_old_programs_refuse_the_upgraded_cluster` | its second reading expects no doubt, since the first has accepted it | not yet |
+
+A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **still laxer** than P53: any earlier `DELETE` of that path excuses it, whether or not the thing is back.

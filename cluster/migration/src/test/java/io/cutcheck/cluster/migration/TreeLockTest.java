@@ -20,8 +20,12 @@ class TreeLockTest {
   void anOldProgramCanWriteNothingUntilItIsUnlocked() throws Exception {
     try (var fixture = new Fixture("54240ace-disks", folder)) {
       ZooKeeper old = fixture.connect();
+      String member = OldTree.ROOT + "/members/alive";
+      old.create(member, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
       List<String> paths = new CopyOnWriteArrayList<>();
       fixture.catalog.tree().walkUpwards(path -> paths.add(OldTree.ROOT + path));
+      // The fixture's own members go with their sessions, at any moment.
+      paths.removeIf(path -> path.contains("/members/") && !path.equals(member));
       assertThat(paths).contains(OldTree.ROOT + OldCatalog.runPath("late") + "/nightly");
 
       new TreeLock(fixture.catalog.tree()).lock();
