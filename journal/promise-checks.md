@@ -621,3 +621,23 @@ Either such a copy should be removed, or the rule should count only runs that la
 
 Not run on these commits: `race`, which tries P110 and P120; `recover`; and the kind `many_files_and_loss`. The first two had passed whole on earlier commits, as above.
 The bucket and the upgrades are in [the release checks](release-checks.md).
+
+## Before 3.1
+
+| code | check, seed | outcome |
+| --- | --- | --- |
+| a69feb80 | a record of clients' calls with zones and 12 faults, 310901 | 35 rules kept. It was started twice, as was the next, since `nft` was missing at first |
+| a69feb80 | racing clients and 16 faults, 310902 | kept |
+| a69feb80 | searches, orders, damage and zones, 310903 | one new rule broken: [archive-ignores-zones](bugs/archive-ignores-zones.md) |
+| a69feb80 | retention and searches, 310904 | kept |
+| f7dc9e0e | six rounds of faults, 420901 | kept |
+| 8c6c4f75 | `audit upgrade --older` from a69feb80, with `--teams`, 310911 | **no pass**; see below |
+
+That upgrade had three cores for five nodes and all clients. It went through nine steps and the tenth's rebuild, with 21,468 acknowledged runs, and was stopped after an hour, before its closing reads.
+So the rules on lost runs and jobs, which need those reads, failed. No verdict differed from a local one, and the level rose only with the last node. Four more rules failed:
+
+- Two compare a report's head with this engine's. The cases that were looked at say `"engine": "3.0"`, which is right.
+- One expects webhooks, for which this audit starts no receiver.
+- `tolerable_faults_stop_nothing` failed twice, for want of a run that was acknowledged and decided while one node was too old. The cores were overloaded then. That is not proved to be the cause.
+
+The audit must learn of the older engine and get its receiver, and then be run whole.
