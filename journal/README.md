@@ -86,6 +86,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [promise-checks](promise-checks.md) | every run of the races, and each promise as kept, broken or untried |
+| | [leads](leads.md) | what has been noticed, and not yet shown or ruled out |
 | | [release-checks](release-checks.md) | the decks on a bucket, a rolling upgrade that raises the format level, and tests that had become looser |
 | | [one-judge](one-judge.md) | three lists of promises became one, and every form of the audit got the same judge |
 | | [exceptions](exceptions.md) | each documented exception to a promise: fixed, harmless or an open bug |

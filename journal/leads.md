@@ -22,6 +22,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Others**
 
+- Logs that are too large for the receiving node count as the same, so another large run from one path may get `RUN+twice`.
 - Under `for`, bindings that each take less than a checkpoint interval are done again after a crash.
 - `?proofs=true` for a large run gave 503 on a small node.
 - `lock_waits_are_for_locks` fails healthy runs that clear a wait with `""`.

@@ -215,3 +215,7 @@ Nobody else has checked these yet.
 | `test_all_old_programs_refuse_the_upgraded_cluster` | its second reading expects no doubt, since the first has accepted it | not yet |
 
 A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **still laxer** than P53: any earlier `DELETE` of that path excuses it, whether or not the thing is back.
+
+`stale-order-stops-all-background-work` can't set its case up: it deletes one batch again and again with plain calls, and the second gets 428. `BadRowsTest` and `OverlappingOrdersTest` stand in its place, and need no race.
+
+`IncludesTest` expects a `skew` that may be meant for an included question to be refused, and `SharedSuitesTest` counts Raft's three new questions. Nobody else has checked the former yet.
