@@ -220,7 +220,9 @@ final class LogHistory implements SimulatedCluster.Scenario {
   private RebuildResult ask(boolean twoAreBlank) throws IOException, InterruptedException {
     String node = log.anyOf(log.nodes);
     try {
-      return log.rebuild(node, false, Optional.empty());
+      RebuildResult unforced = log.rebuild(node, false, Optional.empty());
+      assertThat(twoAreBlank).as("two disks are blank, and yet: %s", unforced).isFalse();
+      return unforced;
     } catch (RebuildRefused refused) {
       if (!twoAreBlank) {
         throw refused;

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
@@ -95,6 +96,10 @@ class LogProcessesTest {
         nodes.await(() -> refusal(asked), why -> why.contains("cluster rebuild"));
       }
       // Blank keepers can't tell that they never stood in for the holders.
+      if (blank) {
+        assertThatThrownBy(() -> nodes.get(4, "rebuild", RebuildResult.class))
+            .hasMessageContaining("may have had a later block");
+      }
       String rebuild = blank ? "rebuild?force=1" : "rebuild";
       assertThat(nodes.get(4, rebuild, RebuildResult.class).changed()).isTrue();
       requireAll(0);

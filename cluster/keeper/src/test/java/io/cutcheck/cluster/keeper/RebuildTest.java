@@ -140,6 +140,11 @@ class RebuildTest {
           log.startAll();
           log.await("a rebuild is asked for", () -> log.asksForRebuild("n3"));
           // On disks, the blank keepers can't tell that they never stood in for the holders.
+          if (home == Home.DISKS) {
+            assertThatThrownBy(() -> log.rebuild("n3", false, Optional.of(backup)))
+                .isInstanceOf(RebuildRefused.class)
+                .hasMessageContaining("may have had a later block");
+          }
           log.rebuild("n3", home == Home.DISKS, Optional.of(backup));
           assertThat(names(log, "n0")).containsExactly("a", "b", "c");
           assertThat(log.read("n0", new Ledger.GetState()).forcedAt() > 0)
@@ -314,6 +319,9 @@ class RebuildTest {
           log.await(
               "all ask for a rebuild", () -> log.nodes.stream().allMatch(log::asksForRebuild));
           assertThatThrownBy(() -> append(log, "c")).hasMessageContaining("cluster rebuild");
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("may have had a later block");
           log.rebuild("n0", true, NO_BACKUP);
           assertThat(names(log, "n0")).containsExactly("a", "b");
         });
