@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Rows;
@@ -127,9 +128,29 @@ final class Rebuild {
   /** The cluster in whose place blank nodes have founded the one that was replayed, if any. */
   private OptionalLong rival(DraftRows replayed, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
-    if (source.end().isEmpty()
-        || context.archive() instanceof BucketArchive
-        || !replayed.read(Rebuild::isYoung)) {
+    if (context.archive() instanceof BucketArchive) {
+      return OptionalLong.empty();
+    }
+    if (source.end().isPresent()) {
+      return rivalOf(replayed, source, repair);
+    }
+    // The other's archive may have been put back over its own, so only a keeper knows its age.
+    if (!(chain.head().block() instanceof LogBlock head)
+        || repair.backupOf() != null && repair.backupOf().cluster() == head.id().cluster()) {
+      return OptionalLong.empty();
+    }
+    try (DraftRows kept = new DraftRows(context.replica(), BlockId.origin(head.id().cluster()))) {
+      if (source.furtherRows(null).orElse(null) instanceof KeeperRows rows) {
+        rows.copyTo(kept, context);
+      }
+      return rivalOf(kept, source, repair);
+    }
+  }
+
+  private static OptionalLong rivalOf(
+      DraftRows replayed, RebuildSource source, LogCall.Repair repair)
+      throws IOException, InterruptedException {
+    if (!replayed.read(Rebuild::isYoung)) {
       return OptionalLong.empty();
     }
     return isOfOtherCluster(repair.backupOf(), replayed) && source.hasDataOf(repair.backupOf())

@@ -50,7 +50,8 @@ final class RebuildSource {
 
   /** What is left of another cluster, which would take the place of this one. */
   RebuildSource givenUpFor(long cluster) throws IOException, InterruptedException {
-    var other = new RebuildSource(context, null, OptionalLong.of(cluster), end().orElseThrow());
+    BlockId last = end().isPresent() ? end().orElseThrow() : head.id();
+    var other = new RebuildSource(context, null, OptionalLong.of(cluster), last);
     List<String> nodes =
         sightings.keySet().stream()
             .filter(node -> sightings.get(node).clusterHere() == cluster)
@@ -65,7 +66,8 @@ final class RebuildSource {
   OptionalLong predecessor(CatalogView view) {
     return sightings.values().stream()
         .mapToLong(LogCall.Sightings::clusterHere)
-        .filter(cluster -> head != null && !view.accountsForCluster(cluster))
+        .filter(cluster -> head != null && cluster != head.id().cluster())
+        .filter(cluster -> !view.accountsForCluster(cluster))
         .findFirst();
   }
 

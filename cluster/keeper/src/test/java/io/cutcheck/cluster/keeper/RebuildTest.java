@@ -600,6 +600,33 @@ class RebuildTest {
   }
 
   @Test
+  void archivesThatReplaceThoseOfASecondClusterBringTheFirstBack() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          log.cluster.clock().sleep(Duration.ofSeconds(6));
+          var copies = new HashMap<String, SimulatedLog.Disk>();
+          for (String node : log.nodes) {
+            copies.put(node, log.copyOfDisk(node));
+          }
+          blank(log, log.nodes);
+          log.startAll();
+          append(log, "new");
+          for (String node : log.nodes) {
+            log.kill(node);
+            log.setDisk(node, copies.get(node));
+          }
+          log.startAll();
+          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("second cluster", "the archive up to");
+          log.rebuild("n0", true, NO_BACKUP);
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+        });
+  }
+
+  @Test
   void anOlderArchiveDoesNotOverruleTheBackup() {
     play(
         3,
