@@ -11,6 +11,8 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,10 @@ import java.util.stream.Stream;
 /** What is left of a catalog, and every reason to fear that it lacks an acknowledged call. */
 final class RebuildSource {
   private static final long JUMP = 1L << 30;
+  private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
+
+  /** Keeps ids below 2^53 until 2042, so that every reader of JSON takes them exactly. */
+  private static final long POSITIONS_A_SECOND = 256;
 
   private final LogContext context;
   private final LogBlock head;
@@ -223,14 +229,18 @@ final class RebuildSource {
     }
   }
 
-  /** So far beyond all that anybody knows of, that no position or id is used again. */
+  /**
+   * So far ahead that no position or id is used again. Only the time of day orders this rebuild
+   * after one that nobody here knows of. A history that is ahead of the clock makes a fixed jump.
+   */
   BlockId farBeyond(BlockId at) {
     long heard =
         sightings.values().stream()
             .flatMap(shown -> shown.all().stream())
             .mapToLong(Sighting::position)
             .reduce(at.position(), Math::max);
-    return at.jumpTo(
-        Math.max(Math.max(heard, chain.highest()), head == null ? 0 : head.position()) + JUMP);
+    long known = Math.max(Math.max(heard, chain.highest()), head == null ? 0 : head.position());
+    long byTime = Duration.between(EPOCH, context.clock().now()).toSeconds() * POSITIONS_A_SECOND;
+    return at.jumpTo(byTime > known + 1 ? byTime : known + JUMP);
   }
 }

@@ -486,6 +486,37 @@ class RebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNodeThatKnowsOnlyEarlierRestoresStopsNothing(int restores) {
+    play(
+        4,
+        Home.DISKS,
+        log -> {
+          Optional<Path> backup = backup(log);
+          for (int done = 0; done < restores; done++) {
+            Optional<Path> latest = done == 0 ? backup : backup(log);
+            blank(log, log.nodes);
+            log.startAll();
+            log.rebuild("n0", false, latest);
+            log.awaitWhole();
+          }
+          append(log, "abandoned");
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          log.kill("n3");
+          blank(log, log.keepers());
+          for (String keeper : log.keepers()) {
+            log.start(keeper);
+          }
+          log.rebuild("n0", false, backup);
+          append(log, "c");
+          log.startAll();
+          log.awaitWhole();
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          assertThat(names(log, "n3")).containsExactly("a", "b", "c");
+        });
+  }
+
   @Test
   void aTokenThatWasRevokedAfterTheArchiveWasCopiedDoesNotReturn() {
     play(
