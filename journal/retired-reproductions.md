@@ -216,6 +216,6 @@ Nobody else has checked these yet.
 
 A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **still laxer** than P53: any earlier `DELETE` of that path excuses it, whether or not the thing is back.
 
-`stale-order-stops-all-background-work` can't set its case up: it deletes one batch again and again with plain calls, and the second gets 428. `BadRowsTest` and `OverlappingOrdersTest` stand in its place, and need no race.
+`stale-order-stops-all-background-work` can't set its case up: it deletes one batch again and again with plain calls, and the second gets 428. `BadRowsTest` and `OverlappingOrdersTest` stand in its place, and need no race. A copy of the script that dates those deletions exits 0.
 
 `IncludesTest` expects a `skew` that may be meant for an included question to be refused, and `SharedSuitesTest` counts Raft's three new questions. Nobody else has checked the former yet.
