@@ -26,8 +26,8 @@ final class IncludingFiles {
         && mayFailOnlyIfBounded(question)) {
       throw new SuiteError(
           ("%1$s: is skew = %2$s in %3$s meant for this included question too? If so, give --skew"
-               + " %2$s, or put that line at the top of %4$s. If not, move it into the tables of"
-               + " the questions that it is for")
+                  + " %2$s, or put that line at the top of %4$s. If not, move it into the tables of"
+                  + " the questions that it is for")
               .formatted(question.name(), includer.skew, includer.file, file));
     }
   }
