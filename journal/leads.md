@@ -9,6 +9,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A gateway's page under the status 200, with an ETag and no length, confirms a put.
 - A leader of 3.0 may expire runs after a newer `rebuild --force`. Folders of 3.0 have no `ensemble.json`, so they stop no second cluster.
 - The fix of [restored-archives-vouch-for-stale-keeper](bugs/restored-archives-vouch-for-stale-keeper.md) misses copies on nodes with new ids.
+- A second forced rebuild can reuse positions if the clock has gone back since the first, or the lost history averaged over 256 blocks a second. Its margin is then less than 3.0's.
 - A drain does not know a stopped keeper for one.
 
 **Could pass falsely**

@@ -219,3 +219,8 @@ A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **st
 `stale-order-stops-all-background-work` can't set its case up: it deletes one batch again and again with plain calls, and the second gets 428. `BadRowsTest` and `OverlappingOrdersTest` stand in its place, and need no race. A copy of the script that dates those deletions exits 0.
 
 `IncludesTest` expects a `skew` that may be meant for an included question to be refused, and `SharedSuitesTest` counts Raft's three new questions. Nobody else has checked the former yet.
+
+## Restores in 3.1
+
+A review found `LogHistory`, `LogProcessesTest` and two cases of `RebuildTest` weaker, since they forced a rebuild without requiring its refusal first. They now require it; nobody else has checked that yet.
+The same review found `RebuildCommandTest` as strict, and `TreeImportTest` slightly narrower: it compares a binding with the resolved version, and not with `nightly@v1`.
