@@ -72,7 +72,7 @@ class DiskRecoveryTest {
         HISTORIES,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a", "b");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          var leader = new ScriptedLeader(nodes.archive("a")).withCopies(2).write(3);
           assertThat(leader.archive.survey(ANY).doubts()).isEmpty();
           nodes.stop("b");
           cluster.clock().sleep(Duration.ofSeconds(30));
@@ -258,7 +258,7 @@ class DiskRecoveryTest {
         1,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          var leader = new ScriptedLeader(nodes.archive("a")).withCopies(1).write(3);
           LogBlock beforeGap = leader.head;
           for (int segment = 0; segment < 2; segment++) {
             leader.archive = nodes.start("a");
@@ -313,7 +313,8 @@ class DiskRecoveryTest {
         1,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
+          var leader =
+              new ScriptedLeader(nodes.archive("a")).withCopies(1).write(3).snapshot().snapshot();
           Files.delete(nodes.disks.get("a").files().getFirst());
 
           LongestChain chain = nodes.start("a").survey(ANY);

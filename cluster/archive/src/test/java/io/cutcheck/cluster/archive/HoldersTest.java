@@ -69,7 +69,8 @@ class HoldersTest {
         HISTORIES,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().snapshot();
+          var leader =
+              new ScriptedLeader(nodes.archive("a")).withCopies(1).write(3).snapshot().snapshot();
           assertThat(leader.archive.isUnderReplicated(leader.head)).isFalse();
           nodes.start("b");
           nodes.start("c");
@@ -77,7 +78,6 @@ class HoldersTest {
           nodes.heal(leader);
           assertThat(leader.head.home().holders()).containsExactly("a", "b", "c");
 
-          leader.copies = 1;
           nodes.stop("a", "b");
           leader.archive = nodes.archive("c");
           assertThat(TestRows.load(leader.archive, leader.head)).isEqualTo(leader.rows);
@@ -157,7 +157,7 @@ class HoldersTest {
         1,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          var leader = new ScriptedLeader(nodes.archive("a")).withCopies(1).write(3);
           for (int round = 0; round < 4; round++) {
             // A restart begins a new segment.
             leader.archive = nodes.start("a");
@@ -228,7 +228,8 @@ class HoldersTest {
         HISTORIES,
         cluster -> {
           var nodes = new DiskNodes(cluster, "a");
-          var leader = new ScriptedLeader(nodes.archive("a")).write(3).snapshot().write(3);
+          var leader =
+              new ScriptedLeader(nodes.archive("a")).withCopies(1).write(3).snapshot().write(3);
           Files.delete(nodes.disks.get("a").files().getFirst());
           leader.archive = nodes.start("a");
           int snapshots = 0;

@@ -70,4 +70,9 @@ final class ScriptedLeader {
     Snapshot base = archive.store(at, 1, Optional.empty(), TestRows.writer(rows));
     return archive.restart(chain, base, 1, TestBlocks.payload(nextValue++));
   }
+
+  ScriptedLeader withCopies(int number) {
+    copies = number;
+    return this;
+  }
 }
