@@ -33,7 +33,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.core.SdkResponse;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -180,9 +179,9 @@ public final class S3Bucket implements Bucket {
                     body));
     // The SDK takes any 200 for success, also one with an error document or a gateway's page.
     String tag = bare(answer.eTag());
-    boolean doubtful =
-        tag.isEmpty() || !tag.equals(HexFormat.of().formatHex(md5)) && hasBody(answer);
-    if (doubtful && !readsBack(key, md5)) {
+    boolean confirmed =
+        tag.equals(HexFormat.of().formatHex(md5)) || !tag.isEmpty() && confirmsEncryption(answer);
+    if (!confirmed && !readsBack(key, md5)) {
       throw unconfirmed("write", key);
     }
   }
@@ -196,13 +195,10 @@ public final class S3Bucket implements Bucket {
         && MessageDigest.isEqual(md5, read.digest());
   }
 
-  private static boolean hasBody(SdkResponse answer) {
-    return answer
-            .sdkHttpResponse()
-            .firstMatchingHeader("Content-Length")
-            .filter(length -> !"0".equals(length))
-            .isPresent()
-        || answer.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isPresent();
+  /** An encrypted object's ETag need not be its MD5. Only the service sends that header. */
+  private static boolean confirmsEncryption(PutObjectResponse answer) {
+    return answer.serverSideEncryptionAsString() != null
+        && answer.sdkHttpResponse().matchingHeaders("Content-Length").equals(List.of("0"));
   }
 
   private Unavailable unconfirmed(String verb, String key) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -22,17 +23,21 @@ public final class S3Service implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final int MOST_CONNECTIONS = 128;
 
+  private final SdkHttpClient http =
+      new RenewedHttpClient(
+          () ->
+              Apache5HttpClient.builder()
+                  .connectionTimeout(CONNECT_TIMEOUT)
+                  .socketTimeout(SILENCE)
+                  .maxConnections(MOST_CONNECTIONS)
+                  .build());
   private final S3Client client;
 
   /** {@code endpoint} is that of another service than AWS's, such as Ceph. */
   public S3Service(Optional<URI> endpoint) throws IOException {
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(SILENCE)
-                    .maxConnections(MOST_CONNECTIONS))
+            .httpClient(http)
             // Many services ignore or refuse the newer checksums. Content-MD5 works with all.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -48,6 +53,7 @@ public final class S3Service implements AutoCloseable {
       }
       client = builder.build();
     } catch (SdkException e) {
+      http.close();
       throw new IOException(
           "can't use S3. Set AWS_REGION, or give --store-endpoint: " + e.getMessage(), e);
     }
@@ -61,5 +67,6 @@ public final class S3Service implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+    http.close();
   }
 }

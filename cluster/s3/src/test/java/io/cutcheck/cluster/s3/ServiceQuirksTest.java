@@ -14,8 +14,10 @@ import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -36,6 +38,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import software.amazon.awssdk.http.HttpExecuteRequest;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 
 /** Documented traits of real services, each on a small server of this test's own. */
 class ServiceQuirksTest {
@@ -52,7 +58,9 @@ class ServiceQuirksTest {
     LOSES_A_RACE,
     FAILS_UNDER_200,
     /** A gateway sends a page of its own, with 200 and the page's ETag. */
-    SENDS_A_PAGE
+    SENDS_A_PAGE,
+    /** The same, and no header tells of a body. */
+    SENDS_A_BARE_PAGE
   }
 
   private interface Hook {
@@ -132,7 +140,7 @@ class ServiceQuirksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FAILS_UNDER_200", "SENDS_A_PAGE"})
+  @CsvSource({"FAILS_UNDER_200", "SENDS_A_PAGE", "SENDS_A_BARE_PAGE"})
   void theStatus200AloneConfirmsNothing(Trait failing) {
     S3Bucket bucket = service.open(S3Location.parse("s3://logs/in"));
     objects.put("in/old", LOG);
@@ -198,6 +206,33 @@ class ServiceQuirksTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  @Test
+  void aFullHeapInOneCallCostsNoLaterOne() throws IOException {
+    var put =
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.PUT)
+            .uri(URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/logs/key"))
+            .putHeader("Content-Length", Integer.toString(LOG.length));
+    var request = HttpExecuteRequest.builder().request(put.build());
+    var striking =
+        new InputStream() {
+          @Override
+          public int read() {
+            throw new OutOfMemoryError("planted");
+          }
+        };
+    try (var http = new RenewedHttpClient(Apache5HttpClient::create)) {
+      assertThatThrownBy(
+              http.prepareRequest(request.contentStreamProvider(() -> striking).build())::call)
+          .hasMessage("planted");
+
+      http.prepareRequest(
+              request.contentStreamProvider(() -> new ByteArrayInputStream(LOG)).build())
+          .call();
+    }
+    assertThat(objects.get("key")).isEqualTo(LOG);
+  }
+
   private int eventsOf(String run) throws Exception {
     try (ReceivedUpload tar = fetch(run)) {
       return tar.read(file -> Traces.read(RunSource.of(file))).events().count();
@@ -222,6 +257,10 @@ class ServiceQuirksTest {
         call.getResponseHeaders().add("ETag", "\"5f3a-264\"");
       }
       refuse(call, 200, "InternalError");
+    } else if (!"GET".equals(call.getRequestMethod()) && trait == Trait.SENDS_A_BARE_PAGE) {
+      call.getRequestBody().readAllBytes();
+      call.getResponseHeaders().add("ETag", "\"5f3a-264\"");
+      send(call, 200, new byte[0]);
     } else if ("PUT".equals(call.getRequestMethod())) {
       put(call, key);
     } else if (query != null && query.contains("list-type")) {
