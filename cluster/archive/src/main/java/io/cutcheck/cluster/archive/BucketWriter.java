@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Confirms blocks in a bucket. A put counts only if, afterwards, its generation is still the last
@@ -118,12 +119,12 @@ final class BucketWriter {
     Generation generation = generationOf(head);
     Optional<byte[]> slot = log.bytes(keyOf(head, generation));
     String next = BucketKeys.block(generation.number(), head.position() + 1);
-    boolean followed = log.exists(next);
+    Optional<byte[]> following = log.bytes(next);
     if (head.position() > 1 || log.exists(BucketKeys.generation(generation.number()))) {
       requirePredecessor(head, generation);
     }
     isSame(head, slot);
-    if (followed) {
+    if (isEvidence(next, following, bytes -> LogBlock.ifSound(bytes).isPresent())) {
       throw new Diverged(where(next) + " follows " + head);
     }
   }
@@ -153,14 +154,30 @@ final class BucketWriter {
       if (mark.length < Long.BYTES || ByteBuffer.wrap(mark).getLong() != cluster) {
         throw new Unavailable(where(own) + " is missing or another cluster's; check --store");
       }
-      if (!Arrays.equals(mark, markOf(cluster, generation)) || gets.take().isPresent()) {
+      if (!Arrays.equals(mark, markOf(cluster, generation))
+          || isEvidence(later, gets.take(), bytes -> bytes.length == mark.length)) {
         throw new Diverged(
             Diverged.Kind.LATER_GENERATION, "a rebuild has ended the generation " + where(own));
       }
-      if (gets.take().isPresent()) {
+      if (isEvidence(pointer, gets.take(), bytes -> SnapshotPointer.decode(bytes).isPresent())) {
         throw new Diverged(where(pointer) + " names a snapshot that " + block + " does not");
       }
     }
+  }
+
+  /**
+   * Whether an object is there that should not be. That stops the cluster until a rebuild, so other
+   * bytes, such as a gateway's page, only hold it up for as long as they come.
+   */
+  private boolean isEvidence(String key, Optional<byte[]> answer, Predicate<byte[]> isSound)
+      throws Unavailable {
+    if (answer.isPresent() && !isSound.test(answer.get())) {
+      throw new Unavailable(
+          where(key)
+              + " is damaged, or the answer was not the bucket's. If that lasts, run \"cutcheck"
+              + " cluster rebuild\"");
+    }
+    return answer.isPresent();
   }
 
   private static byte[] markOf(long cluster, Generation generation) {

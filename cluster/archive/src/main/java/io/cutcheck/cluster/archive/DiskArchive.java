@@ -65,6 +65,7 @@ public final class DiskArchive implements LogArchive {
       throws IOException {
     var archive = new DiskArchive(folder, peers, tasks);
     tasks.once("noting this node's id", archive.own::noteName);
+    tasks.once("watching this disk's former ids", archive.own::giveUpTakenNames);
     tasks.repeat("fetching the archive", BETWEEN_CATCH_UPS, archive.own::catchUp);
     tasks.repeat("scrubbing the archive", SCRUB_EVERY, archive.own::scrub);
     return archive;

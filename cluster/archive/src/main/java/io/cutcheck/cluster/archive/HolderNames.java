@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -37,17 +38,24 @@ final class HolderNames {
 
   /** To be called at the start, and before a block is taken. */
   void use(String id) throws IOException {
-    if (names.indexOf(id) == 0) {
-      return;
+    if (names.indexOf(id) != 0) {
+      change(known -> Stream.concat(Stream.of(id), known));
     }
+  }
+
+  /** Another disk takes that node's blocks now. */
+  void forget(String id) throws IOException {
+    change(known -> known.filter(name -> !name.equals(id)));
+  }
+
+  private void change(UnaryOperator<Stream<String>> how) throws IOException {
     writing.lock();
     try {
-      List<String> more =
-          Stream.concat(Stream.of(id), names.stream()).distinct().limit(MOST).toList();
+      List<String> changed = how.apply(names.stream()).distinct().limit(MOST).toList();
       DurableFiles.createFolder(file.getParent());
       DurableFiles.publish(
-          Files.write(file.resolveSibling(file.getFileName() + ".new"), more), file);
-      names = more;
+          Files.write(file.resolveSibling(file.getFileName() + ".new"), changed), file);
+      names = changed;
     } finally {
       writing.unlock();
     }

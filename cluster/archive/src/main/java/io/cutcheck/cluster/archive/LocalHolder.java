@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +9,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The archive on this node's disk. It never votes. While a leader's blocks list it, it fetches all
@@ -17,6 +20,8 @@ final class LocalHolder implements Holder {
   /** A listed node is sent every block, and a living cluster makes one every 5 s. */
   private static final Duration UNLISTED_AFTER = Duration.ofSeconds(30);
 
+  private static final Logger LOG = LoggerFactory.getLogger(LocalHolder.class);
+  private static final Duration BETWEEN_LOOKS_AT_NAMES = Duration.ofSeconds(1);
   private static final Duration STUCK_AFTER = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SCRUBBED_FILES = Duration.ofMillis(100);
 
@@ -112,6 +117,29 @@ final class LocalHolder implements Holder {
 
   void noteName() throws IOException {
     names.use(holders.peers().self().id());
+  }
+
+  /**
+   * Gives up each former name that another disk is seen to hold blocks under, as when this one is a
+   * clone of it. This disk lacks what that one takes from then on. Returns when none is left.
+   */
+  void giveUpTakenNames() throws InterruptedException {
+    while (!formerNames().isEmpty()) {
+      for (Member node : holders.peers().live(formerNames())) {
+        try {
+          if (!holders.of(node).inventory().ranges().isEmpty()) {
+            names.forget(node.id());
+          }
+        } catch (IOException e) {
+          LOG.debug("{} may be this node's last session", node.id(), e);
+        }
+      }
+      clock.sleep(BETWEEN_LOOKS_AT_NAMES);
+    }
+  }
+
+  private List<String> formerNames() {
+    return names.all().stream().filter(id -> !holders.peers().isSelf(id)).toList();
   }
 
   boolean isCatchingUp() {

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import static io.cutcheck.cluster.simulation.SimulatedCluster.play;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -309,6 +310,26 @@ class BucketArchiveTest {
                   });
           assertThat(misled.survey(ANY).doubts()).singleElement().asString().contains(last);
           assertFinds(leader);
+        });
+  }
+
+  @Test
+  void aGatewaysPageInPlaceOfAMissingObjectShowsNoOtherHistory() {
+    withLeader(
+        true,
+        leader -> {
+          for (String key :
+              List.of(
+                  BucketKeys.generation(2),
+                  BucketKeys.pointer(1, 2),
+                  BucketKeys.block(1, leader.head.position() + 1))) {
+            bucket.put(key, "<html>We will be right back</html>".getBytes(UTF_8));
+            assertThatThrownBy(() -> requireNothingAfter(leader))
+                .isInstanceOf(Unavailable.class)
+                .isNotInstanceOf(Diverged.class);
+            bucket.delete(key);
+          }
+          assertFinds(leader.write(1));
         });
   }
 

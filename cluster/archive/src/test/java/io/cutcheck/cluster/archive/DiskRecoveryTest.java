@@ -42,6 +42,36 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void aCloneThatHasRunBesideAHolderDoesNotAnswerForIt() {
+    playMany(
+        3,
+        cluster -> {
+          var nodes = new DiskNodes(cluster, "a", "b", "c");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(3);
+          nodes.settle();
+          TestDisk original = nodes.disks.get("b");
+          TestDisk clone = original.copy();
+          Files.copy(original.folder().resolve("log/holder"), clone.folder().resolve("log/holder"));
+          nodes.disks.put("d", clone);
+          nodes.start("d");
+          cluster.clock().sleep(Duration.ofSeconds(10));
+          nodes.stop("c", "d");
+          ScriptedLeader stale = leader.fork(null);
+          leader.write(1);
+          nodes.stop("a", "b");
+          nodes.start("d");
+          stale.archive = nodes.start("c");
+
+          assertThat(stale.archive.survey(ANY).doubts())
+              .singleElement()
+              .asString()
+              .contains("short");
+          assertThatThrownBy(() -> requireNothingAfter(stale))
+              .hasMessageContaining("[a, b] are away or blank");
+        });
+  }
+
+  @Test
   void aBlankHolderCountsAsSilent() {
     playMany(
         HISTORIES,
