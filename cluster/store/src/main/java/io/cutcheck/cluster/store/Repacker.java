@@ -4,6 +4,8 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -13,12 +15,15 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +64,23 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
   }
 
+  /** Whether the nodes that take runs, present or not, are in several zones. */
+  public record HasZones() implements Query<Boolean> {
+    @Override
+    public Boolean read(Rows rows) {
+      Set<String> drained = Set.copyOf(DrainList.read(rows).nodes());
+      return NodeRow.TABLE
+              .values(rows)
+              .filter(
+                  node -> node.works() && !node.zone().isEmpty() && !drained.contains(node.id()))
+              .map(NodeRow::zone)
+              .distinct()
+              .limit(2)
+              .count()
+          > 1;
+    }
+  }
+
   void start() {
     tasks.repeat("repacking", LOOK_EVERY, this::repackAll);
   }
@@ -67,11 +89,7 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
     for (String after = null; peers.isWorker(); ) {
       List<Sparse> page = catalog.readRecent(new ReadSparse(after));
-      SideBySide.forEach(
-          tasks,
-          AT_ONCE,
-          page.stream().filter(this::isOwnTurn).map(Sparse::file).toList(),
-          this::attempt);
+      attemptAll(page.stream().filter(this::isOwnTurn).map(Sparse::file).toList());
       if (page.size() < PAGE) {
         return;
       }
@@ -84,10 +102,24 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     return place >= 0 && pack.millis() >= PATIENCE.toMillis() * (1 + place);
   }
 
+  /** A zone that is down still has the old pack, and would get no copy of the new one. */
+  private void attemptAll(List<FileRow> packs) throws Unavailable {
+    boolean needsZones =
+        !packs.isEmpty() && store.copies() > 1 && catalog.readRecent(new HasZones());
+    Predicate<List<Member>> suffice = nodes -> !needsZones || Member.differ(nodes, Member::zone);
+    if (suffice.test(peers.workers())) {
+      SideBySide.forEach(
+          tasks,
+          AT_ONCE,
+          packs,
+          old -> attempt(old, file -> suffice.test(peers.live(file.replicas()))));
+    }
+  }
+
   /** One that can't be read now must not keep the others. */
-  private void attempt(FileRow old) throws InterruptedException {
+  private void attempt(FileRow old, Predicate<StoredFile> isSafe) throws InterruptedException {
     try {
-      repack(old);
+      repack(old, isSafe);
     } catch (IOException e) {
       LOG.debug("can't repack {} now", old.name(), e);
     }
@@ -100,14 +132,15 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
   boolean salvage(FileRow file) throws IOException, InterruptedException {
     if (StoredFile.folderOf(file.name()).startsWith(StoredFile.PACK)
         && file.blob().bytes() <= Pack.MOST_BYTES) {
-      repack(file);
+      repack(file, _ -> true);
       return catalog.readRecent(new Repack.UsedSlices(file.name())).isEmpty();
     }
     return false;
   }
 
   /** A part that is nowhere to be found stays behind. */
-  private void repack(FileRow old) throws IOException, InterruptedException {
+  private void repack(FileRow old, Predicate<StoredFile> isSafe)
+      throws IOException, InterruptedException {
     List<FileSlice> used =
         catalog.readRecent(new Repack.UsedSlices(old.name())).stream()
             .filter(slice -> !Slices.isWhole(slice))
@@ -128,7 +161,7 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     if (!parts.isEmpty()) {
       var pack = new Pack();
       wanted.stream().filter(parts::containsKey).forEach(blob -> pack.add(parts.get(blob), blob));
-      succeed(catalog, store, old.name(), pack);
+      succeed(catalog, store, old.name(), pack, isSafe);
     }
   }
 
@@ -144,15 +177,19 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
     var pack = new Pack();
     pack.add(uploaded.content(), uploaded.blob());
-    return Optional.of(succeed(catalog, store, run.logs().file(), pack).getFirst());
+    return Optional.of(succeed(catalog, store, run.logs().file(), pack, _ -> true).getFirst());
   }
 
   /** The new pack lies in the old one's folder, where a restored catalog looks for it. */
-  private static List<FileSlice> succeed(Catalog catalog, RunStore store, String old, Pack pack)
+  private static List<FileSlice> succeed(
+      Catalog catalog, RunStore store, String old, Pack pack, Predicate<StoredFile> isSafe)
       throws IOException, InterruptedException {
     try (HashedFile spool = store.scratch().write(pack::writeAsSuccessor)) {
       StoredFile file = store.storeTrace(StoredFile.folderOf(old), spool, Optional.empty());
       try {
+        if (!isSafe.test(file)) {
+          throw new Unavailable("a zone has gone down meanwhile");
+        }
         catalog.execute(new Repack(old, file, pack.slices(file)));
         return pack.slices(file);
       } catch (Unavailable e) {

@@ -204,6 +204,28 @@ class SpreadTest {
   }
 
   @Test
+  void aPackThatHasACopyInAZoneThatIsDownIsNotWrittenAgainWithoutOne() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          String pack = runs.getLast().logsFile().name();
+          stores.sleep(2);
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          runs.getFirst().delete();
+          stores.sleep(120);
+          assertThat(runs.getLast().logsFile().name()).isEqualTo(pack);
+
+          start(stores, Place.ZONE, "b0", FLAGS);
+          stores.sleep(60);
+          PackTest.assertOnlyUsedBytesAreKept(stores);
+          assertThat(places(runs.getLast().logsFile().replicas())).hasSize(2);
+        });
+  }
+
+  @Test
   void theOnlyMachineIsNotTakenForASecondOneAfterItsReboot() {
     SimulatedCluster.playMany(
         3,
