@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces the copies that a starting node's disk may have lost, and takes those for which others
  * had no node, so that once it says it is ready the next machine may be taken down. It goes on only
- * while it finds something to fetch. The rest is left to the background.
+ * while it finds files in place, or can fetch them. The rest is left to the background.
  */
 final class CatchUp {
   static final String LACKING = "/peer/lacking";
@@ -24,9 +24,6 @@ final class CatchUp {
 
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final Duration WITHOUT_PROGRESS = Duration.ofSeconds(15);
-
-  /** A large disk that has so many of its files in a row is left to the survey. */
-  private static final int ENOUGH_PRESENT = 10_000;
 
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final int FETCHED_AT_ONCE = 8;
@@ -58,14 +55,15 @@ final class CatchUp {
     views.current(null);
     progressAtNanos = tasks.clock().nanoTime();
     String after = null;
-    int present = 0;
     do {
       FilePage page = survey.ownPage(after);
       List<FileRow> missing = survey.missingAmong(page);
-      present = missing.isEmpty() ? present + page.files().size() : 0;
+      if (missing.size() < page.files().size()) {
+        progressAtNanos = tasks.clock().nanoTime();
+      }
       fetch(missing.stream().map(row -> FileName.parse(row.name())).toList());
       after = page.next();
-    } while (after != null && present < ENOUGH_PRESENT && advances() && owed.size() < MOST_LACKING);
+    } while (after != null && advances() && owed.size() < MOST_LACKING);
     if (!peers.isLarge()) {
       fetch(lackingElsewhere());
     }

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -188,6 +192,61 @@ class RepairTest {
           for (FileRow file : stores.files()) {
             assertThat(stores.hasSound("n1", file)).as(file.name()).isTrue();
           }
+        });
+  }
+
+  @Test
+  void soHasOneOfALargeCluster() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        51,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          stores.sleep(2);
+          String node = run.logsFile().replicas().getFirst();
+          stores.wipe(node);
+          stores.start(node);
+          stores.awaitCaughtUp(node);
+          assertThat(cluster.node(node).peers().isLarge()).isTrue();
+          assertThat(stores.hasSound(node, run.logsFile())).isTrue();
+        });
+  }
+
+  @Test
+  void soHasOneThatLacksOnlyTheLastOfManyFiles() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          FileRow last = stores.upload("z").logsFile();
+          stores.sleep(2);
+          var rows = new ArrayList<FileRow>();
+          byte[] content = {1};
+          for (int i = 0; i < 10_500; i++) {
+            String name =
+                FileName.create("run" + i / 20, Sha256.of(content), 1, cluster.random()).toString();
+            rows.add(new FileRow(name, Sha256.of(content), last.replicas()));
+            for (String node : last.replicas()) {
+              Path copy = stores.folderOf(node).resolve(name);
+              Files.createDirectories(copy.getParent());
+              Files.write(copy, content);
+            }
+          }
+          stores
+              .catalog()
+              .commit(
+                  tx -> {
+                    rows.forEach(row -> FileTable.put(tx, row));
+                    return null;
+                  });
+          Files.delete(stores.folderOf("n1").resolve(last.name()));
+          stores.start("n1");
+          stores.awaitCaughtUp("n1");
+          assertThat(stores.hasSound("n1", last)).isTrue();
         });
   }
 
