@@ -155,7 +155,8 @@ final class BucketStore implements RunStore {
   @Override
   public void confirmTrace(FileSlice logs, HashedFile uploaded) throws IOException {
     FileName file = FileName.parse(logs.file());
-    FileRow row = viewOf(file).file();
+    StoreView view = viewOf(file);
+    FileRow row = view.file();
     if (row.blob().equals(uploaded.blob())) {
       // No delete has been sent for a key that is named.
       bucket.put(row.name(), uploaded.unchecked(), uploaded.blob());
@@ -166,7 +167,7 @@ final class BucketStore implements RunStore {
     } else if (!files.hasSound(row)) {
       // The other runs of a pack may be sound.
       if (Slices.isWhole(logs)) {
-        catalog.execute(new LoseFile(row));
+        catalog.execute(new LoseFile(row, view.stamp()));
       }
       throw noSoundCopy(file);
     }
@@ -199,7 +200,7 @@ final class BucketStore implements RunStore {
     if (view.source() != null
         && !files.hasSound(row)
         && files.hasSound(view.source())
-        && catalog.execute(new LoseFile(row))) {
+        && catalog.execute(new LoseFile(row, view.stamp()))) {
       LOG.warn("no copy is left of {}; it is computed again", file);
     }
     throw missed(file);

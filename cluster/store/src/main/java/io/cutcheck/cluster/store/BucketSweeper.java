@@ -4,7 +4,9 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.SetAside;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.catalog.run.RecoverFile;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -149,7 +151,7 @@ final class BucketSweeper {
       if (!clock.hasElapsed(LOST_AFTER, since)) {
         LOG.warn("{} has no sound copy of {}", files.bucket().location(), file);
         missing.put(file, since);
-      } else if (catalog.execute(new LoseFile(row))) {
+      } else if (catalog.execute(new LoseFile(row, startedAt))) {
         LOG.warn("{} is lost. A report is computed again; logs must be uploaded again", file);
       }
     }
@@ -163,12 +165,29 @@ final class BucketSweeper {
       }
     }
 
+    private boolean recoversAny(Strays strays) throws IOException {
+      boolean any = false;
+      for (FileRow row : strays.missed()) {
+        if (files.hasSound(row)) {
+          long stamp = views.recent(null).stamp();
+          catalog.execute(
+              new RecoverFile(new StoredFile(row.name(), row.blob(), List.of(), stamp)));
+          LOG.info("{} counted as lost, and is back", row.name());
+          any = true;
+        }
+      }
+      return any;
+    }
+
     private void setAside() throws IOException {
       if (unnamed.isEmpty()) {
         return;
       }
       var read = new Strays.Read(FileTable.BUCKET, List.copyOf(unnamed.keySet()));
       Strays strays = catalog.readRecent(read);
+      if (recoversAny(strays)) {
+        strays = catalog.readRecent(read);
+      }
       long leastFenced = Long.MAX_VALUE;
       for (FileName file : strays.files()) {
         leastFenced =

@@ -4,8 +4,8 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
-import io.cutcheck.cluster.catalog.lookup.RunByName;
-import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.LostLogs;
+import io.cutcheck.cluster.catalog.run.RecoverFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +32,7 @@ final class DiskSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSweeper.class);
   private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
   private static final Duration REST_A_RUN = Duration.ofMillis(50);
-  private static final int MOST_UNFENCED = 100_000;
+  private static final int MOST_REMEMBERED = 100_000;
 
   private final Catalog catalog;
   private final ViewReader views;
@@ -40,6 +41,10 @@ final class DiskSweeper {
   private final SpareCopies spares;
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
+
+  /** Copies of lost files that need not be read again while they lie aside. */
+  private final Set<FileName> unsound = new HashSet<>();
+
   private volatile int runsSetAside;
   private volatile boolean mayHaveSpare = true;
   private boolean keptSpare;
@@ -135,7 +140,13 @@ final class DiskSweeper {
           waiting.add(file);
         }
       }
-      for (FileName file : strays.files()) {
+      var unknown = new ArrayList<>(strays.files());
+      for (FileRow row : strays.missed()) {
+        if (recovers(row)) {
+          unknown.remove(FileName.parse(row.name()));
+        }
+      }
+      for (FileName file : unknown) {
         boolean waits =
             disk.uncheckedPart(file).isPresent()
                 ? !putAside(file, strays)
@@ -147,9 +158,36 @@ final class DiskSweeper {
       }
       waiting.stream()
           .filter(file -> disk.stamp(file) >= strays.fence())
-          .limit(MOST_UNFENCED - unfenced.size())
+          .limit(MOST_REMEMBERED - unfenced.size())
           .forEach(unfenced::add);
     }
+  }
+
+  /** A disk that was given up may have returned with the logs of a run that counts as lost. */
+  private boolean recovers(FileRow row) throws IOException, InterruptedException {
+    FileName file = FileName.parse(row.name());
+    if (unsound.contains(file) && disk.uncheckedPart(file).isEmpty()) {
+      return false;
+    }
+    try (var _ = disk.stamps().use(file, 0)) {
+      if (!disk.confirm(file, row.blob(), true)) {
+        if (!disk.isInDoubt(file) && unsound.size() < MOST_REMEMBERED) {
+          unsound.add(file);
+        }
+        return false;
+      }
+    } catch (IOException e) {
+      LOG.debug("can't read {} now", file, e);
+      return false;
+    }
+    unsound.remove(file);
+    long stamp = views.recent(null).stamp();
+    spares.holders().serve(Hold.of(List.of(row), stamp, List.of(), Hold.Mode.REPAIR));
+    catalog.execute(
+        new RecoverFile(new StoredFile(row.name(), row.blob(), List.of(remover.holder()), stamp)));
+    LOG.info("{} counted as lost, and is back", file);
+    spares.repairs().lacking(file, Duration.ZERO);
+    return true;
   }
 
   private boolean putAside(FileName file, Strays strays) {
@@ -172,8 +210,7 @@ final class DiskSweeper {
         && copies.stream()
             .allMatch(it -> strays.clock() - it.since() > strays.retention().toMillis())
         && !mayBeSuccessor(file)
-        // A disk that was given up may have returned with the logs of a run that counts as lost.
-        && catalog.readRecent(new RunByName(file.run())).filter(RunRow::isLost).isEmpty();
+        && !catalog.readRecent(new LostLogs.MayBeIn(file.toString()));
   }
 
   /** A restored catalog may name only the pack that this one has replaced, in the same folder. */

@@ -99,7 +99,7 @@ record FileLoss(
     if (unsure.get() && !recomputable) {
       return new Undecided();
     }
-    if (catalog.execute(new LoseFile(row))) {
+    if (catalog.execute(new LoseFile(row, view.stamp()))) {
       LOG.warn(
           "no copy is left of {}. A report is computed again; logs must be uploaded again", file);
     }

@@ -6,9 +6,11 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.run.LostLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Those of some copies whose files have no row, and that have no removal row either. Most are left
@@ -18,6 +20,7 @@ import java.util.List;
  * @param retention null if nothing expires
  * @param spare the rows of the files that the catalog has, but on other nodes. Null in an answer of
  *     3.0, whose {@code files} include those
+ * @param missed those of the strays that are the logs of lost runs, with no replicas
  */
 public record Strays(
     String storeId,
@@ -25,8 +28,13 @@ public record Strays(
     long clock,
     Duration retention,
     List<FileName> files,
-    List<FileRow> spare) {
+    List<FileRow> spare,
+    List<FileRow> missed) {
   static final int PAGE = 500;
+
+  public Strays {
+    missed = Objects.requireNonNullElse(missed, List.of());
+  }
 
   /** Picks them from a holder's copies. */
   public record Read(String holder, List<FileName> files) implements Query<Strays> {
@@ -40,13 +48,19 @@ public record Strays(
           FileTable.FILES.get(rows, name).ifPresentOrElse(spare::add, () -> strays.add(file));
         }
       }
+      var missed = new ArrayList<FileRow>();
+      for (FileName file : strays) {
+        LostLogs.missed(rows, file.toString())
+            .ifPresent(blob -> missed.add(new FileRow(file.toString(), blob, List.of())));
+      }
       return new Strays(
           Terms.read(rows).storeId(),
           ClusterState.fence(rows),
           ClusterState.clock(rows),
           ClusterState.retention(rows).orElse(null),
           strays,
-          spare);
+          spare,
+          missed);
     }
   }
 }

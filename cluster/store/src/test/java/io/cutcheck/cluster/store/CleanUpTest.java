@@ -224,7 +224,8 @@ class CleanUpTest {
                                   it.clock(),
                                   it.retention(),
                                   it.files(),
-                                  it.spare())
+                                  it.spare(),
+                                  it.missed())
                               : answer;
                         }
                       });

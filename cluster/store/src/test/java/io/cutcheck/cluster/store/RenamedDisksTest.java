@@ -184,12 +184,13 @@ class RenamedDisksTest {
           stores.sleep(30);
           assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).hasSize(1);
 
-          stores.catalog().execute(new LoseFile(run.logsFile()));
+          stores.catalog().execute(new LoseFile(run.logsFile(), stores.catalog().position()));
 
           assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).isEmpty();
           stores.start(away);
           stores.sleep(240);
-          assertThat(stores.namesUnder(away, "set-aside")).hasSize(1);
+          run.assertReadable();
+          stores.assertTidy(3);
         });
   }
 

@@ -16,7 +16,7 @@ import io.cutcheck.cluster.catalog.file.FileUse;
 public final class LostFiles {
   private LostFiles() {}
 
-  /** Ends all its uses. No copy gets a removal row, so one that turns up is only set aside. */
+  /** Ends all its uses. No copy gets a removal row, since one may yet turn up. */
   public static void lose(Transaction tx, String name) {
     FileRow file = FileTable.FILES.get(tx, name).orElse(null);
     if (file == null) {
@@ -25,7 +25,7 @@ public final class LostFiles {
     for (FileUse use : FileTable.USES.values(tx, name).toList()) {
       RunRow run = RunTable.find(tx, use.run(), use.runId()).orElseThrow();
       switch (use.kind()) {
-        case LOGS -> loseLogs(tx, run);
+        case LOGS -> loseLogs(tx, run, file);
         case REPORT -> loseReport(tx, run, use.name());
         case CHECKPOINT -> Checkpoints.remove(tx, run.id(), use.name());
       }
@@ -34,7 +34,8 @@ public final class LostFiles {
   }
 
   /** Nobody can finish its checks, so what is open has failed. */
-  private static void loseLogs(Transaction tx, RunRow old) {
+  private static void loseLogs(Transaction tx, RunRow old, FileRow file) {
+    LostLogs.note(tx, old, file);
     RunRow run = RunTable.put(tx, old, old.withLogs(null, old.facts()));
     for (CheckRow check : CheckTable.of(tx, run.id()).filter(CheckRow::hasJob).toList()) {
       CheckTable.put(tx, run, check.with(check.results().failed()).with((JobClaim) null));
@@ -49,6 +50,7 @@ public final class LostFiles {
 
   /** The run has its logs again. */
   static void recovered(Transaction tx, RunRow run) {
+    LostLogs.forget(tx, run);
     run.batches().forEach(batch -> Rejections.forgetLoss(tx, batch, run.name()));
     for (CheckRow check : CheckTable.of(tx, run.id()).toList()) {
       CheckTable.put(tx, run, retried(tx, run, check));

@@ -97,6 +97,9 @@ public final class RunTable {
     CheckTable.removeAll(tx, run);
     Checkpoints.removeAll(tx, run.id());
     PassedRunExpiry.forget(tx, run);
+    if (run.isLost()) {
+      LostLogs.forget(tx, run);
+    }
     FileTable.use(tx, use(run), run.logs(), null);
     TagIndex.update(tx, run.name(), run.tags(), Tags.NONE);
     tx.write(indexKey(run), null);
