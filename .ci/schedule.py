@@ -1,4 +1,5 @@
 """Runs the parts of .ci/run that are named on standard input: the longest first, and as many at once as there are cores for."""
+import math
 import os
 import subprocess
 import sys
@@ -35,7 +36,7 @@ class Part:
 
     @property
     def needs_build(self) -> bool:
-        return not {"module", "slice", "upgrade"}.isdisjoint(self.name.split())
+        return not {"module", "slice", "alone", "upgrade"}.isdisjoint(self.name.split())
 
     def start(self) -> None:
         processors = min(self.processors, CORES) or ""
@@ -56,7 +57,7 @@ def startable(waiting: list[Part], running: Collection[Part]) -> Part | None:
 
 def run(parts: list[Part]) -> list[Part]:
     """Returns those that ran, in the order in which they ended."""
-    waiting = sorted(parts, key=lambda part: -part.seconds)
+    waiting = sorted(parts, key=lambda part: (part.cores == math.inf, -part.seconds))
     if any(part.needs_build for part in parts):
         waiting.insert(0, Part.named(BUILD))
     running: dict[int, Part] = {}

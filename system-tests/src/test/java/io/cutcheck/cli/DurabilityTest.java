@@ -254,6 +254,7 @@ class DurabilityTest {
   }
 
   @Test
+  @Tag("alone")
   void aNodeWhoseDiskHasReachedItsReservePassesUploadsOn() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
       cluster.node(0).kill();

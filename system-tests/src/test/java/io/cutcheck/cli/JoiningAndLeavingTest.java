@@ -77,6 +77,7 @@ class JoiningAndLeavingTest {
   }
 
   @Test
+  @Tag("alone")
   void aNodeThatIsToldToStopFinishesOrGivesAwayItsChecks() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1")) {
       Sample run = Sample.of(folder, "run", Recipe.of(1, 16, 300_000)).upload(cluster.api(0));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -176,6 +177,7 @@ class StoppingWorkTest {
   }
 
   @Test
+  @Tag("alone")
   void aFiniteSearchIsNotKeptWaitingByEndlessOnes() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
       Api api = cluster.api(0);
