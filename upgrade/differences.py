@@ -1,10 +1,12 @@
 """Holds an answer against the one that the old version gave. The new one may have more keys."""
 
+import json
 import re
 from collections.abc import Iterator
 from typing import Any
 
-from lab import Fixture
+from lab import KEEPERS, Fixture, Lab, eventually
+from reads import read_settled
 
 ALL = ""
 BEFORE_2_1 = "d6bdd11|0a21eca|54240ace"
@@ -14,6 +16,8 @@ MEANT = [
     # The check was open at the stop, so another engine has finished it.
     (ALL, r"/runs/unfinished/checks/slow$", r"/engine$|/stats/|/reason/"),
     (BEFORE_2_1, r"/batches/searches/checks/slow/digest$", r"/groups/0/key$"),
+    ("a69feb80", r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$"),
+    ("a69feb80", r"/batches$", r"/batches/0/changed$"),
     # A report with no verdict names the engine that is running.
     (ALL, r"/runs/cancelled/checks/slow$", r"/engine$"),
     # These two batches share a run. A check that only the other has asked for no longer counts.
@@ -53,6 +57,15 @@ CHANGED_BY_DELETING: list[tuple[str, str, dict[str, Any]]] = [
     ("5939ae0c", r"/batches/doomed/checks/.*/(results|digest)$", {"runs": 0, "doubtful": 0}),
     ("5939ae0c", r"/batches/doomed/checks/.*/digest$", {"notices": []}),
 ]
+
+
+def all_differences(lab: Lab, deletion_was_open: bool) -> list[str]:
+    found: list[str] = []
+    for path, old in json.loads((lab.folder / "answers.json").read_text()).items():
+        if path.endswith("/drain"):  # No node may go before one that has only just joined has its copy of the archive.
+            eventually("the archive's copies", lambda: all(lab.send("GET", "/readyz?warm=true", node=node)[0] == 200 for node in KEEPERS))
+        found += differences(lab.fixture, path, old, read_settled(lab, path), deletion_was_open)
+    return found
 
 
 def differences(fixture: Fixture, path: str, old: Any, new: Any, deletion_was_open: bool) -> Iterator[str]:

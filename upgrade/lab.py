@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest import SkipTest
 
 T = TypeVar("T")
 REPOSITORY = Path(__file__).resolve().parent.parent
@@ -49,6 +50,8 @@ FIXTURES = [
     Fixture("5939ae0c", "disks", 23600),
     Fixture("5939ae0c", "bucket", 23620),
 ]
+# These need no import. Their nodes work beside newer ones.
+ROLLING = [Fixture("a69feb80", "disks", 23640), Fixture("a69feb80", "bucket", 23660)]
 
 
 def eventually(what: str, test: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:
@@ -67,6 +70,12 @@ def built(launcher: Path, part: str) -> str:
 
 def has_history(commit: str) -> bool:
     return subprocess.run(["git", "-C", REPOSITORY, "cat-file", "-e", commit], capture_output=True, check=False).returncode == 0
+
+
+def old_program(commit: str) -> Path:
+    if not has_history(commit):
+        raise SkipTest(f"this clone lacks the commit {commit}")
+    return launcher_of(commit)
 
 
 def launcher_of(commit: str) -> Path:

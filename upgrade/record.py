@@ -21,10 +21,10 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from lab import FIXTURES, KEEPERS, Fixture, Lab, eventually, launcher_of
+from lab import FIXTURES, KEEPERS, ROLLING, Fixture, Lab, eventually, launcher_of
 from reads import paths, read_settled
 
-COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c"]
+COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80"]
 NIGHTLY = b"""
 [too_high]
 query = 'possibly any(p.x > 50 for p in procs)'
@@ -69,6 +69,16 @@ def logs(x: int, y: int = 0, sealed: bool = True) -> bytes:
         "a.jsonl": first + b'{"send":[{"id":"m","to":"b"}],"set":{"x":%d}}\n' % x + end,
         "b.jsonl": first + b'{"recv":["m"],"set":{"x":1,"y":%d}}\n' % y + end,
     })
+
+
+def gate_of_night(lab: Lab, launcher: Path, batch: str, y: int, flag: str) -> int:
+    """Sends six runs in one call. One fails too_high, and another has this y."""
+    runs = {f"{batch}-{number}/a.jsonl": b'{"init":{"x":0,"y":0}}\n{"set":{"x":%d,"y":%d}}\n{"end":1}\n' % values
+            for number, values in enumerate([(60, 0), (1, y), (2, 0), (3, 0), (4, 0), (5, 0)])}
+    assert lab.call("POST", f"/v1/batches/{batch}/runs?suite=gated", tar(runs))[0] == 200
+    read_settled(lab, f"/v1/batches/{batch}/checks/gated/digest?wait=60")
+    server = f"--server=http://127.0.0.1:{lab.fixture.port}"
+    return subprocess.run([launcher, "digest", batch, "--suite=gated", "--fail-on-new", flag, server], check=False).returncode
 
 
 class Recorder:
@@ -153,7 +163,7 @@ class Recorder:
         self.do("PUT", "/v1/runs/monday-2?batch=thinned", logs(61))
         for run in "kept", "monday-3", "monday-4":
             self.do("PUT", f"/v1/runs/{run}/pin")
-        if self.lab.fixture.store == "disks":
+        if self.lab.fixture.store == "disks" and not self.has("a69feb80"):
             time.sleep(1)  # Some versions write manifests in the background.
             shutil.copytree(self.lab.data(0) / "store/manifests", self.lab.folder / "earlier/manifests")
         self.do("DELETE", "/v1/runs/monday-4/pin")
@@ -176,8 +186,15 @@ class Recorder:
         self.do("DELETE", f"/v1/suites/flaky/issues/{ids[1]}/mute")
         self.do("PUT", f"/v1/suites/flaky/issues/{ids[2]}/merge", {"into": ids[1], "note": "the same cause"})
 
+    def packs_and_lines(self) -> None:
+        """Two nights of main have one bug, and a pull request has another."""
+        self.do("PUT", "/v1/suites/gated", NIGHTLY)
+        self.suites.append("gated")
+        for batch, y, flag, code in [("first", 0, "--line=main", 1), ("second", 0, "--line=main", 0), ("pull", -1, "--base=main", 1)]:
+            assert gate_of_night(self.lab, self.old, batch, y, flag) == code, batch
+
     def unfinished_work(self) -> None:
-        """Ends with the kill. A search is under way then, and from 2.1 on so is the deletion of a batch."""
+        """Ends with the kill. A search is under way then, and in 2.1 so is the deletion of a batch."""
         with tempfile.TemporaryDirectory() as scratch:
             hot = Path(scratch) / "hot.tar"
             subprocess.run([launcher_of("d6bdd11"), "generate", "--shape=hot", "--cuts=6000000", "--processes=8", "--events=200", f"--out={hot}"], check=True)
@@ -198,7 +215,9 @@ class Recorder:
         self.do("PUT", "/v1/runs/unfinished?suite=slow&batch=searches", content)
         time.sleep(1.5 if self.has("5939ae0c") else 0)  # Long enough for a checkpoint. The others check this run sooner.
         assert b'"running"' in self.lab.call("GET", "/v1/runs/unfinished/checks/slow")[1]
-        if self.has("5939ae0c"):
+        if self.has("a69feb80"):
+            self.do("DELETE", "/v1/batches/doomed")
+        elif self.has("5939ae0c"):
             threading.Thread(target=self.lab.send, args=("DELETE", "/v1/batches/doomed", None, 0), daemon=True).start()
             while self.lab.send("GET", "/v1/batches/doomed", node=1)[0] != 503:
                 pass
@@ -213,6 +232,8 @@ class Recorder:
             self.housekeeping()
         if self.has("54240ace"):
             self.drafts_and_issues()
+        if self.has("a69feb80"):
+            self.packs_and_lines()
         self.unfinished_work()
         with tempfile.TemporaryDirectory() as kept:
             for part in self.lab.folder.iterdir():
@@ -228,7 +249,7 @@ class Recorder:
 
 
 if __name__ == "__main__":
-    for chosen in FIXTURES:
+    for chosen in FIXTURES + ROLLING:
         if str(chosen) in sys.argv[1:] or len(sys.argv) == 1:
             home = Path(tempfile.mkdtemp(prefix=f"{chosen}-"))
             with Lab(chosen, home) as running:

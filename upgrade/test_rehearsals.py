@@ -11,7 +11,7 @@ import tarfile
 
 import pytest
 
-from lab import FIXTURES, KEEPERS, REPOSITORY, Fixture, Lab, eventually
+from lab import FIXTURES, KEEPERS, REPOSITORY, ROLLING, Fixture, eventually
 from record import logs
 
 NEW = REPOSITORY / "cutcheck"
@@ -122,19 +122,16 @@ class Rehearsal:
 
 
 @pytest.fixture
-def rehearsal(request, tmp_path):
-    if request.param in FIXTURES:
-        subprocess.run(["tar", "-xJf", request.param.archive, "-C", tmp_path], check=True)
-    with Lab(request.param, tmp_path) as lab:
-        yield Rehearsal(lab)
+def rehearsal(lab):
+    return Rehearsal(lab)
 
 
 def on(*names):
-    clusters = [*FIXTURES, Fixture("new", "disks", 23700), Fixture("new", "bucket", 23720)]
-    return pytest.mark.parametrize("rehearsal", [it for it in clusters if str(it) in names], ids=str, indirect=True)
+    clusters = [*FIXTURES, *ROLLING, Fixture("new", "disks", 23700), Fixture("new", "bucket", 23720)]
+    return pytest.mark.parametrize("lab", [it for it in clusters if str(it) in names], ids=str, indirect=True)
 
 
-@on("new-disks", "54240ace-disks")
+@on("new-disks", "54240ace-disks", "a69feb80-disks")
 def test_restoring_a_backup_and_copies_of_the_store(rehearsal):
     rehearsal.work(["store"])
     rehearsal.replace_machines()
@@ -154,7 +151,7 @@ def test_restoring_copies_of_the_archive_and_the_store(rehearsal):
     rehearsal.end_the_doubt()
 
 
-@on("0a21eca-bucket")
+@on("0a21eca-bucket", "a69feb80-bucket")
 def test_rebuilding_from_the_bucket(rehearsal):
     rehearsal.work([])
     rehearsal.replace_machines()

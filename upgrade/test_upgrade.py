@@ -12,8 +12,8 @@ import time
 
 import pytest
 
-from differences import differences
-from lab import FIXTURES, KEEPERS, REPOSITORY, Lab, eventually, has_history, jar_of, launcher_of
+from differences import all_differences
+from lab import FIXTURES, KEEPERS, REPOSITORY, eventually, jar_of, old_program
 from night import Night
 from reads import read_settled
 from record import logs
@@ -28,31 +28,13 @@ def on(fixtures):
     return pytest.mark.parametrize("lab", fixtures, ids=str, indirect=True)
 
 
-@pytest.fixture
-def lab(request, tmp_path):
-    subprocess.run(["tar", "-xJf", request.param.archive, "-C", tmp_path], check=True)
-    with Lab(request.param, tmp_path) as running:
-        yield running
-
-
-def old_program(commit):
-    if not has_history(commit):
-        pytest.skip(f"this clone lacks the commit {commit}")
-    return launcher_of(commit)
-
-
 def assert_reads_as_before(lab, deletion_was_open=True, accepted=False):
     lab.await_ready()
     eventually("the end of the upgrade", lambda: any("the upgrade is complete" in lab.log(node) for node in KEEPERS))
     if lab.fixture.commit != "5939ae0c" and not accepted:  # Its failing run has expired, and only 2.1 made a note of that.
         assert read_settled(lab, "/v1/batches/aged/checks/nightly/digest")["body"]["gate"]["exit"] == 3
         assert lab.call("POST", "/admin/rebuild?accept=aged", b"")[0] == 200
-    answers = json.loads((lab.folder / "answers.json").read_text())
-    found = []
-    for path, old in answers.items():
-        if path.endswith("/drain"):  # No node may go before one that has only just joined has its copy of the archive.
-            eventually("the archive's copies", lambda: all(lab.send("GET", "/readyz?warm=true", node=node)[0] == 200 for node in KEEPERS))
-        found += differences(lab.fixture, path, old, read_settled(lab, path), deletion_was_open)
+    found = all_differences(lab, deletion_was_open)
     assert not found, "\n".join(found[:60])
     assert lab.json("/v1/cluster")["alarms"] == []
 
