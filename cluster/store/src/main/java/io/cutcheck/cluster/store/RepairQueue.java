@@ -20,7 +20,7 @@ final class RepairQueue {
   private static final int MOST_FILES = 100_000;
 
   /** Long enough, as a rule, for a copy that is under way or a command that names the file. */
-  private static final Duration SOON = Duration.ofSeconds(1);
+  static final Duration SOON = Duration.ofSeconds(1);
 
   private static final Duration FIRST_RETRY = Duration.ofSeconds(2);
   private static final Duration LONGEST_RETRY = Duration.ofSeconds(30);
@@ -60,9 +60,13 @@ final class RepairQueue {
   }
 
   /** A copy was missed, as it may be again and again. That hastens no retry. */
-  synchronized void missing(FileName file) {
+  void missing(FileName file) {
+    missing(file, SOON);
+  }
+
+  synchronized void missing(FileName file, Duration delay) {
     if (!(lacking.get(file) instanceof Lack known) || known.misplaced != null) {
-      lacking(file);
+      lacking(file, delay);
     }
   }
 

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** Reads slices from this node's disk, or else from a replica. What it misses goes to repair. */
 record ReplicaReader(
@@ -65,8 +67,11 @@ record ReplicaReader(
     if (row == null) {
       throw new Unavailable("a file of " + file.run() + " has just been replaced or deleted");
     }
+    // Repair reads a pack to salvage it, and must not hasten its own next attempt by that.
+    BiConsumer<FileName, Duration> repair =
+        file.run().startsWith(StoredFile.PACK) ? repairs::missing : repairs::lacking;
     if (row.replicas().contains(node)) {
-      repairs.lacking(file);
+      repair.accept(file, RepairQueue.SOON);
     }
     // The first replica comes last. It had the run's first check, so when another node needs the
     // file the reason is often that it is busy, or has just died and is not known to have.
@@ -75,7 +80,7 @@ record ReplicaReader(
     try {
       return fetcher.fromPeers(slice, sources, false, sink);
     } catch (Unavailable e) {
-      repairs.lacking(file, Duration.ZERO);
+      repair.accept(file, Duration.ZERO);
       throw e;
     }
   }

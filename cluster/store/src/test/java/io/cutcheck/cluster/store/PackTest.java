@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +207,32 @@ class PackTest {
           for (RunClient run : kept) {
             run.assertReadable();
           }
+        });
+  }
+
+  @Test
+  void aPackThatCannotBeSalvagedIsNotTriedWithoutPause() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = RunClient.uploadPack(cluster, stores, "r", 3, file -> file).get(1);
+          stores.sleep(2);
+          damageSecondPart(stores, run.logsFile(), run.logsFile().replicas());
+          assertThatThrownBy(run::assertReadable).isInstanceOf(Unavailable.class);
+          var reads = new AtomicInteger();
+          stores.intercept(
+              new InterceptedCatalog.Interceptor() {
+                @Override
+                public Object afterRead(Object answer) {
+                  reads.incrementAndGet();
+                  return answer;
+                }
+              });
+          stores.sleep(20);
+          assertThat(reads).hasValueLessThan(1000);
         });
   }
 
