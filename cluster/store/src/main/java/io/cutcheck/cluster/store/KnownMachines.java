@@ -86,14 +86,15 @@ final class KnownMachines {
         .map(Machine::node);
   }
 
-  /** Fails if the nodes that take runs are on one machine, and the cluster has another. */
-  static void requireTwo(Terms known, List<Member> staying, List<String> draining)
+  /** Fails if the nodes that take copies are on one machine, and the cluster has another. */
+  static void requireTwo(String what, Terms known, List<Member> staying, List<String> draining)
       throws Unavailable {
     List<String> away =
         awaited(known, staying).stream().filter(node -> !draining.contains(node)).toList();
     if (!away.isEmpty()) {
       throw new Unavailable(
-          "a run needs a copy on two machines, and only that of "
+          what
+              + " needs a copy on two machines, and only that of "
               + staying.getFirst().id()
               + " is in the cluster now. Start a node on another. If the others are gone for good,"
               + " run \"cutcheck cluster drain --server URL "

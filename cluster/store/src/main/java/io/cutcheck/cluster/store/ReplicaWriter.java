@@ -73,7 +73,8 @@ final class ReplicaWriter {
       throw new Unavailable("this node is draining");
     }
     if (terms.majority() > 1) {
-      KnownMachines.requireTwo(view.terms(), staying(view, peers.workers()), view.drain().nodes());
+      KnownMachines.requireTwo(
+          "a run", view.terms(), staying(view, peers.workers()), view.drain().nodes());
     }
     var first = new ArrayList<>(List.of(peers.self()));
     hasBytes

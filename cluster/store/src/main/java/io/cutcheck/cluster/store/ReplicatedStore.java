@@ -135,6 +135,15 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void requireTwoMachines() throws Unavailable {
+    if (terms.majority() > 1 && !KnownMachines.awaited(views.terms(), peers.all()).isEmpty()) {
+      // They may just have been drained.
+      StoreView view = catalog.read(new StoreView.Read(0, null));
+      KnownMachines.requireTwo("a change", view.terms(), peers.all(), view.drain().nodes());
+    }
+  }
+
+  @Override
   public StoredFile save(String run, FileSlice logs, byte[] bytes)
       throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {

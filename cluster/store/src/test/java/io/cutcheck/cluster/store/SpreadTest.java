@@ -3,6 +3,9 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -222,6 +226,45 @@ class SpreadTest {
           stores.sleep(60);
           PackTest.assertOnlyUsedBytesAreKept(stores);
           assertThat(places(runs.getLast().logsFile().replicas())).hasSize(2);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MACHINE", "KERNEL", "HOST"})
+  void noPinIsAcknowledgedOnOneMachineUntilTheOthersAreDrained(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          SimulatedNode node = cluster.node("a0");
+          var catalog = new AcknowledgingCatalog(stores.catalogOf(node), stores.of(node));
+          String[] others = {"b0", "b1", "c0", "c1"};
+          for (String id : others) {
+            cluster.node(id).kill();
+          }
+          stores.intercept(
+              new InterceptedCatalog.Interceptor() {
+                @Override
+                public Command<?> before(Command<?> command) throws InterruptedException {
+                  while (command instanceof Pin && node.peers().all().size() > 3) {
+                    stores.sleep(1);
+                  }
+                  return command;
+                }
+              });
+          Callable<Boolean> toggle =
+              () ->
+                  catalog.execute(
+                      new Pin(
+                          Call.at(catalog.barrier()), "run", !run.row().orElseThrow().isPinned()));
+
+          assertThatThrownBy(() -> node.call(toggle)).hasMessageContaining("two machines");
+          assertThat(run.row().orElseThrow().isPinned()).as("they left meanwhile").isTrue();
+          assertThatThrownBy(() -> node.call(toggle)).hasMessageContaining("two machines");
+          assertThat(run.row().orElseThrow().isPinned()).as("they had left").isTrue();
+
+          stores.drain(others);
+          assertThat(node.call(toggle)).isTrue();
         });
   }
 
