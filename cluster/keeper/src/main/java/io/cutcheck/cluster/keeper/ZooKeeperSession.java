@@ -123,7 +123,8 @@ final class ZooKeeperSession implements Arbiter.Session {
     call(
         () -> {
           try {
-            return expected.version() < 0
+            // The version wraps around. At -1 ZooKeeper ignores it, but only the leader writes.
+            return expected.value().length == 0
                 ? client.create(HEAD, value, OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)
                 : client.setData(HEAD, value, expected.version());
           } catch (KeeperException.BadVersionException | KeeperException.NodeExistsException e) {
