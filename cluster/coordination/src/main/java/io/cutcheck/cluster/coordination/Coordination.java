@@ -3,7 +3,6 @@ package io.cutcheck.cluster.coordination;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.zookeeper.EmbeddedServer;
-import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
 import io.cutcheck.cluster.zookeeper.Ensemble;
 import io.cutcheck.cluster.zookeeper.Reconfiguration;
 import io.cutcheck.cluster.zookeeper.ServerAddress;
@@ -60,9 +59,8 @@ public final class Coordination implements Membership, AutoCloseable {
     server.ifPresent(embedded -> embedded.onRoleChange(watcher::refresh));
     curator.start();
     reconfiguring =
-        options
-            .server()
-            .flatMap(EmbeddedServerOptions::reconfiguration)
+        server
+            .flatMap(EmbeddedServer::reconfiguration)
             .map(
                 reconfiguration ->
                     Thread.startVirtualThread(() -> reconfigure(reconfiguration, options)));
@@ -122,7 +120,11 @@ public final class Coordination implements Membership, AutoCloseable {
     return watcher.isRootless()
         ? "the chroot of --zookeeper %s does not exist. Create that znode, or correct the flag"
             .formatted(options.ensemble())
-        : "this node can't reach a majority of the ZooKeeper servers, or its own has not caught up";
+        : server
+            .flatMap(EmbeddedServer::mistake)
+            .orElse(
+                "this node can't reach a majority of the ZooKeeper servers, or its own has not"
+                    + " caught up");
   }
 
   /** Whether the node is connected and a member, whatever its own ZooKeeper server does. */

@@ -173,6 +173,37 @@ class MembershipTest {
           () ->
               observer.members().list().stream()
                   .anyMatch(m -> m.id().equals("k" + added) && !m.runsZooKeeper()));
+
+      servers.kill(added);
+      Eventually.holds(
+          "it to leave",
+          () -> observer.members().list().stream().noneMatch(m -> m.id().equals("k" + added)));
+      servers.start(added);
+      Eventually.holds(
+          "it to be one again, though it still has the flag",
+          () ->
+              observer.members().list().stream()
+                  .anyMatch(m -> m.id().equals("k" + added) && !m.runsZooKeeper()));
+      assertThat(Ensemble.servedTo(observer.curator()).addresses())
+          .doesNotContain(servers.address(added));
+    }
+  }
+
+  @Test
+  void aNodeThatIsToReplaceAnUnknownServerIsNotReady() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0);
+      try (Coordination heir =
+          start(
+              "--keepers=" + servers.connectString(0, 1, 2),
+              "--keeper-port=" + servers.address(3).port(),
+              "--replace-keeper=" + servers.address(4))) {
+        Eventually.holds("it to give up", () -> heir.isMember() && !heir.self().runsZooKeeper());
+
+        assertThat(heir.ready()).isFalse();
+        assertThat(heir.whyNotReady()).contains("--replace-keeper", servers.connectString(1));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.zookeeper;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -41,12 +42,16 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Blank servers listen for that so long, before they begin a history of their own. */
   private static final Duration LISTENING = ANNOUNCING.multipliedBy(4);
 
+  /** Names the reconfiguration that has made it a server, so that a forgotten flag does nothing. */
+  private static final String JOINED_BY = "joined-by";
+
   private static final int POLLS_BETWEEN_SURVEYS = 5;
   private static final long LEAST_FREE_MIB = 64;
   private static final int POLLS_BETWEEN_PURGES = 120;
 
   private final EmbeddedServerOptions options;
   private final Ensemble founders;
+  private final Optional<Reconfiguration> pending;
   private final StatusProtocol statuses;
   private final ServerSocket statusPort;
   private final Thread thread =
@@ -61,6 +66,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private volatile boolean retired;
   private volatile boolean everRetired;
+  private volatile Optional<String> mistake = Optional.empty();
   private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
   private boolean hasServed;
@@ -70,6 +76,7 @@ public final class EmbeddedServer implements AutoCloseable {
     this.options = options;
     self = options.self();
     founders = Ensemble.foundedBy(options.founders());
+    pending = options.reconfiguration().filter(asked -> !hasJoinedBy(asked, options.folder()));
     statuses = new StatusProtocol(options.credentials());
     statusPort =
         statuses.serve(new InetSocketAddress(options.listen(), self.statusPort()), this::status);
@@ -98,9 +105,37 @@ public final class EmbeddedServer implements AutoCloseable {
     }
   }
 
+  private static boolean hasJoinedBy(Reconfiguration asked, Path folder) {
+    try {
+      return Files.readString(folder.resolve(JOINED_BY)).equals(asked.inWords());
+    } catch (IOException never) {
+      return false;
+    }
+  }
+
+  private void noteHowItJoined() throws IOException {
+    Path file = options.folder().resolve(JOINED_BY);
+    if (!(options.reconfiguration().orElse(null) instanceof Reconfiguration done)) {
+      Files.deleteIfExists(file);
+    } else if (!hasJoinedBy(done, options.folder())) {
+      DurableFiles.publish(
+          Files.writeString(file.resolveSibling(JOINED_BY + ".new"), done.inWords()), file);
+    }
+  }
+
+  /** The one that the flags ask for, unless an earlier process has carried it out. */
+  public Optional<Reconfiguration> reconfiguration() {
+    return pending;
+  }
+
+  /** Why it will never become the server that it was told to be. */
+  public Optional<String> mistake() {
+    return mistake;
+  }
+
   /** Whether it has caught up with a quorum, or has learnt that it is no server any more. */
   public boolean isSettled() {
-    return retired || status().filter(ServerStatus::serving).isPresent();
+    return retired && mistake.isEmpty() || status().filter(ServerStatus::serving).isPresent();
   }
 
   /** Whether it has learnt that another server has taken its place. */
@@ -236,9 +271,17 @@ public final class EmbeddedServer implements AutoCloseable {
     boolean wasRetired = retired;
     // Not on this disk's word alone, which may be another cluster's.
     boolean confirmed = retired || check.others().values().stream().anyMatch(s -> !s.blank());
-    // --add-keeper and --replace-keeper act once in a process.
-    boolean joining =
-        !hasServed && options.reconfiguration().filter(e -> e.appliesTo(ensemble)).isPresent();
+    Optional<Reconfiguration> asked = pending.filter(_ -> !hasServed);
+    boolean joining = asked.filter(it -> it.appliesTo(ensemble)).isPresent();
+    // One whose disk is not blank has been a server, perhaps under a version that noted nothing.
+    mistake =
+        asked
+            .filter(_ -> outsider && confirmed && !joining && check.own().blank())
+            .flatMap(Reconfiguration::replaced)
+            .map(
+                old ->
+                    "--replace-keeper names %s, but the ZooKeeper servers are %s. Correct or drop the flag"
+                        .formatted(old, ensemble.addresses()));
     retired = outsider && confirmed && !joining;
     everRetired |= retired;
     if (retired != wasRetired) {
@@ -306,6 +349,7 @@ public final class EmbeddedServer implements AutoCloseable {
       marker.revokeWithId();
     }
     disk.prepare(check);
+    noteHowItJoined();
     ServiceUtils.setSystemExitProcedure(
         code -> {
           IllegalStateException fatal = new IllegalStateException("ZooKeeper's error " + code);

@@ -43,6 +43,10 @@ public record Reconfiguration(ServerAddress newcomer, Optional<ServerAddress> re
     return replaced.isEmpty() || ensemble.idOf(replaced.get()).isPresent();
   }
 
+  String inWords() {
+    return newcomer + replaced.map(old -> " in place of " + old).orElse("");
+  }
+
   private boolean attempt(CuratorFramework curator) throws InterruptedException {
     try {
       Ensemble now = Ensemble.servedTo(curator);
