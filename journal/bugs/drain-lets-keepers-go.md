@@ -22,4 +22,4 @@ Its status looks too, and so does a repeated start.
 
 ## Cost
 
-None known. A keeper that is down for the whole drain is still not known for one.
+None known. A keeper that is down for the whole drain took [another fix](drain-lets-a-stopped-keeper-go.md).

@@ -69,6 +69,11 @@ final class DrainCommand implements Callable<Integer> {
         spec.commandLine().getOut().println("these may go: " + String.join(" ", draining));
         return ExitCode.OK;
       }
+      if (!status.path("keepers").isEmpty()) {
+        throw new UsageError(
+            "cutcheck: no run needs these nodes any more, but %s may not go, since ZooKeeper may still count on them. Hand each missing or draining server over with --replace-keeper on another node, and repeat this"
+                .formatted(status.path("keepers").valueStream().map(JsonNode::asText).toList()));
+      }
       int copies = status.path("nodes").valueStream().mapToInt(JsonNode::asInt).sum();
       if (copies != shown) {
         shown = copies;

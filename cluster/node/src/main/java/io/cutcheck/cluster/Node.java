@@ -159,7 +159,11 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, services.endpoints());
     TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
-    new DrainRoutes(new Drains(catalog, peers), log, store::copies).addTo(routes);
+    new DrainRoutes(
+            new Drains(catalog, peers, () -> coordination.configuredServers().size()),
+            log,
+            store::copies)
+        .addTo(routes);
     new RecoveryRoutes(log, store.scratch(), forgotten).addTo(routes);
     new ClusterRoutes(
             catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)

@@ -79,7 +79,8 @@ final class MemberDuty {
               member.zone(),
               workers.contains(member),
               member.formatLevel(),
-              true);
+              true,
+              member.runsZooKeeper());
       if (!row.equals(absent.remove(member.id()))) {
         new Join(row).apply(tx);
       }

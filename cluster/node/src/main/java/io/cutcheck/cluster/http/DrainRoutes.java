@@ -41,7 +41,10 @@ public record DrainRoutes(Drains drains, CatalogService log, IntSupplier copies)
   private DrainStatus status() throws IOException {
     DrainStatus files = drains.status();
     return new DrainStatus(
-        files.nodes(), files.mayGo() && log.canSpare(files.nodes().keySet()), files.away());
+        files.nodes(),
+        files.mayGo() && log.canSpare(files.nodes().keySet()),
+        files.away(),
+        files.keepers());
   }
 
   /** Without the parameter, for all nodes. */

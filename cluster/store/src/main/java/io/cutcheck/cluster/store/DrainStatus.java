@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,9 +17,15 @@ import java.util.TreeMap;
  * @param nodes for each draining node, how many runs still count on it, at least
  * @param mayGo whether there are some, and no file counts on any of them
  * @param away those that files count on, and that have gone down since they were drained
+ * @param keepers those that could go, but for the ZooKeeper server that they may run
  */
-public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<String> away) {
+public record DrainStatus(
+    SortedMap<String, Integer> nodes, boolean mayGo, List<String> away, List<String> keepers) {
   private static final int MOST_COUNTED = 200_000;
+
+  public DrainStatus {
+    keepers = Objects.requireNonNullElse(keepers, List.of());
+  }
 
   /** Counts in the index of files by replica. */
   public record Read() implements Query<DrainStatus> {
@@ -43,7 +50,10 @@ public record DrainStatus(SortedMap<String, Integer> nodes, boolean mayGo, List<
               .filter(node -> !drain.givenUp().contains(node))
               .toList();
       return new DrainStatus(
-          nodes, !nodes.isEmpty() && nodes.values().stream().allMatch(runs -> runs == 0), away);
+          nodes,
+          !nodes.isEmpty() && nodes.values().stream().allMatch(runs -> runs == 0),
+          away,
+          List.of());
     }
   }
 }

@@ -16,9 +16,14 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 
-/** Starts and cancels drains. Repair then moves the files. */
-public record Drains(Catalog catalog, Peers peers) {
+/**
+ * Starts and cancels drains. Repair then moves the files.
+ *
+ * @param servers how many embedded ZooKeeper servers there are, up or down
+ */
+public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
   /** The drain can't be had. The message says why. */
   public static final class Refused extends Exception {
     private final boolean unknownNode;
@@ -39,6 +44,14 @@ public record Drains(Catalog catalog, Peers peers) {
     @Override
     public List<String> read(Rows rows) {
       return nodes.stream().filter(node -> NodeRow.TABLE.has(rows, node)).toList();
+    }
+  }
+
+  /** Those of these nodes that are not known to have left without a ZooKeeper server. */
+  public record ReadKeepers(List<String> nodes) implements Query<List<String>> {
+    @Override
+    public List<String> read(Rows rows) {
+      return nodes.stream().filter(node -> NodeRow.mayRunZooKeeper(rows, node)).toList();
     }
   }
 
@@ -91,10 +104,24 @@ public record Drains(Catalog catalog, Peers peers) {
     }
     boolean onDisks =
         Terms.DISKS.equals(catalog.readRecent(new StoreView.Read(0, null)).terms().location());
+    List<String> draining = List.copyOf(files.nodes().keySet());
+    List<String> keepers = keepersAmong(draining);
     boolean needed =
-        peers.live(List.copyOf(files.nodes().keySet())).stream()
-            .anyMatch(node -> node.runsZooKeeper() || onDisks && mayHaveSpareCopies(node));
-    return new DrainStatus(files.nodes(), !needed, files.away());
+        !keepers.isEmpty()
+            || onDisks && peers.live(draining).stream().anyMatch(this::mayHaveSpareCopies);
+    return new DrainStatus(files.nodes(), !needed, files.away(), keepers);
+  }
+
+  /** A keeper that is down has been replaced once members run all the servers. */
+  private List<String> keepersAmong(List<String> nodes) throws Unavailable {
+    List<String> running =
+        peers.all().stream().filter(Member::runsZooKeeper).map(Member::id).distinct().toList();
+    List<String> down = nodes.stream().filter(node -> peers.find(node).isEmpty()).toList();
+    List<String> stopped =
+        down.isEmpty() || running.size() >= servers.getAsInt()
+            ? List.of()
+            : catalog.readRecent(new ReadKeepers(down));
+    return nodes.stream().filter(node -> running.contains(node) || stopped.contains(node)).toList();
   }
 
   private boolean mayHaveSpareCopies(Member node) {

@@ -8,7 +8,9 @@ import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.Join;
 import io.cutcheck.cluster.catalog.cluster.Leave;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -20,6 +22,9 @@ import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that may go hold nothing that anybody needs. */
 @Isolated
@@ -183,7 +188,38 @@ class DrainTest {
   }
 
   private static boolean mayGo(SimulatedNode asked) throws Exception {
-    return asked.call(() -> new Drains(asked.catalog(), asked.peers()).status().mayGo());
+    return status(asked, 0).mayGo();
+  }
+
+  private static DrainStatus status(SimulatedNode asked, int servers) throws Exception {
+    return asked.call(() -> new Drains(asked.catalog(), asked.peers(), () -> servers).status());
+  }
+
+  /** 3.0 did not record who runs a server. */
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(booleans = {true, false})
+  void aKeeperThatIsDownMayGoOnlyOnceItHasBeenReplaced(Boolean wasKeeper) {
+    SimulatedStores.play(
+        1,
+        Medium.BUCKET,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          var row = new NodeRow("k", 1, URI.create("http://k"), "", true, 1, true, wasKeeper);
+          stores.catalog().execute(new Join(row));
+          stores.catalog().execute(new Leave("k", 1));
+          stores.drain("k");
+
+          DrainStatus status = status(cluster.node("n0"), 1);
+          boolean plain = Boolean.FALSE.equals(wasKeeper);
+          assertThat(status.mayGo()).isEqualTo(plain);
+          assertThat(status.keepers()).isEqualTo(plain ? List.of() : List.of("k"));
+
+          cluster.start(new Member("heir", 0, URI.create("http://heir"), "", true, "", ""));
+          stores.sleep(5);
+          assertThat(status(cluster.node("n0"), 1).mayGo()).isTrue();
+        });
   }
 
   @Test

@@ -235,7 +235,7 @@ final class SimulatedStores implements AutoCloseable {
 
   void drain(String... nodes) throws IOException, InterruptedException {
     SimulatedNode node = cluster.nodes().stream().filter(this::isReady).findFirst().orElseThrow();
-    var drains = new Drains(node.catalog(), node.peers());
+    var drains = new Drains(node.catalog(), node.peers(), () -> 0);
     node.call(
         () -> {
           drains.start(Call.at(node.catalog().barrier()), List.of(nodes), of(node).copies());

@@ -9,17 +9,42 @@ import java.net.URI;
  *
  * @param incarnation its last session
  * @param works whether it stores and checks runs
+ * @param runsZooKeeper null if 3.0 wrote the row
  */
 public record NodeRow(
-    String id, long incarnation, URI url, String zone, boolean works, int formatLevel, boolean up) {
+    String id,
+    long incarnation,
+    URI url,
+    String zone,
+    boolean works,
+    int formatLevel,
+    boolean up,
+    Boolean runsZooKeeper) {
   /** By id. */
   public static final Table<NodeRow> TABLE = new Table<>("node", NodeRow.class);
+
+  /** One that runs no ZooKeeper server. */
+  public NodeRow(
+      String id,
+      long incarnation,
+      URI url,
+      String zone,
+      boolean works,
+      int formatLevel,
+      boolean up) {
+    this(id, incarnation, url, zone, works, formatLevel, up, false);
+  }
+
+  /** Whether it ran a ZooKeeper server when it was last a member, for all that the rows know. */
+  public static boolean mayRunZooKeeper(Rows rows, String id) {
+    return TABLE.get(rows, id).map(NodeRow::runsZooKeeper).orElse(true);
+  }
 
   public static boolean isUp(Rows rows, String id) {
     return TABLE.get(rows, id).filter(NodeRow::up).isPresent();
   }
 
   NodeRow down() {
-    return new NodeRow(id, incarnation, url, zone, works, formatLevel, false);
+    return new NodeRow(id, incarnation, url, zone, works, formatLevel, false, runsZooKeeper);
   }
 }
