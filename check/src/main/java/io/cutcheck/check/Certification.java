@@ -2,7 +2,9 @@ package io.cutcheck.check;
 
 import io.cutcheck.query.Verdict;
 import io.cutcheck.verify.Finding;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What a verdict says of the independent checker's examination: {@code "certified": "confirmed in
@@ -31,5 +33,13 @@ public final class Certification {
   /** Whether the checker examined the verdict, and took some of it on trust. */
   public static boolean isPartial(Verdict verdict) {
     return in(verdict).filter(words -> !words.equals("confirmed in full")).isPresent();
+  }
+
+  /** The places of those of which that is so. */
+  public static List<Integer> partialAmong(List<Verdict> verdicts) {
+    return IntStream.range(0, verdicts.size())
+        .filter(at -> isPartial(verdicts.get(at)))
+        .boxed()
+        .toList();
   }
 }

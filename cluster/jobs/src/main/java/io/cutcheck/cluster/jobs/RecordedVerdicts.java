@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -114,11 +113,7 @@ record RecordedVerdicts(Findings found) {
    */
   Findings with(Report report) {
     String statuses = ResultLetters.of(report, found.results().statuses());
-    List<Integer> partial =
-        IntStream.range(0, statuses.length())
-            .filter(at -> Certification.isPartial(report.verdicts().get(at)))
-            .boxed()
-            .toList();
+    List<Integer> partial = Certification.partialAmong(report.verdicts());
     var peaks = new TreeMap<>(report.peaks());
     peaks.putAll(found.results().peaks());
     var witnesses = new TreeMap<>(Witnesses.of(report));

@@ -123,7 +123,13 @@ final class BatchImport {
                 .thenComparingInt(it -> SuiteVersion.parse(it.version()).orElseThrow().number())
                 .thenComparingLong(SuiteRow::id)
                 .reversed())
-        .forEach(suite -> BatchTable.bind(tx, old.name(), suite, false));
+        .forEach(suite -> BatchTable.bind(tx, old.name(), suite, mayBeAltered(suite.version())));
+  }
+
+  /** Nothing tells a draft of the whole file from what {@code --only} has left of it. */
+  private boolean mayBeAltered(String version) {
+    return SuiteVersion.parse(version).orElseThrow().isDraft()
+        && !version.equals(old.bindings().get(SuiteVersion.bareName(version)));
   }
 
   /** One of the entries under {@code rejected}, once all members have joined. */

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.migration;
 
+import io.cutcheck.check.Certification;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
@@ -10,6 +11,7 @@ import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Findings;
+import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -19,6 +21,7 @@ import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -33,11 +36,19 @@ final class Fingerprints {
   private static final int PAGE = 100;
   private static final int REPORTS_AT_ONCE = 8;
 
-  /** A report and what it has shown. It is null once the check has none, or another. */
+  /**
+   * A report and what it has shown. It is null once the check has none, or another.
+   *
+   * @param partlyConfirmed null if 3.0 has read it
+   */
   public record Item(
-      CheckId check, FileSlice report, List<Failure> failures, Map<Integer, String> witnesses) {
+      CheckId check,
+      FileSlice report,
+      List<Failure> failures,
+      Map<Integer, String> witnesses,
+      List<Integer> partlyConfirmed) {
     private static Item unread(CheckId check, FileSlice report) {
-      return new Item(check, report, List.of(), Map.of());
+      return new Item(check, report, List.of(), Map.of(), null);
     }
 
     private Optional<CheckRow> in(Rows rows) {
@@ -71,7 +82,11 @@ final class Fingerprints {
         UnreadReport.TABLE.delete(tx, item.check.runId(), item.check.name());
         if (item.in(tx).orElse(null) instanceof CheckRow check) {
           Findings old = check.findings();
-          var found = new Findings(old.results(), item.failures, old.engine(), item.witnesses);
+          Results was = old.results();
+          List<Integer> partial =
+              Objects.requireNonNullElse(item.partlyConfirmed, was.partlyConfirmed());
+          var results = new Results(was.statuses(), was.warned(), partial, was.peaks());
+          var found = new Findings(results, item.failures, old.engine(), item.witnesses);
           var run = RunTable.find(tx, item.check.run(), item.check.runId()).orElseThrow();
           CheckTable.put(tx, run, check.with(check.report(), found));
         }
@@ -113,7 +128,12 @@ final class Fingerprints {
     try {
       Report report = Report.parse(reports.bytes(item.report));
       return Optional.of(
-          new Item(item.check, item.report, FailureRows.of(report), Witnesses.of(report)));
+          new Item(
+              item.check,
+              item.report,
+              FailureRows.of(report),
+              Witnesses.of(report),
+              Certification.partialAmong(report.verdicts())));
     } catch (IOException e) {
       LOG.debug("the report of {} must wait", item.check, e);
       return Optional.empty();

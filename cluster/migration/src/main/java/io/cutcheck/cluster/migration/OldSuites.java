@@ -23,9 +23,11 @@ final class OldSuites {
   /** Version 1.0 knew no versions, so it may have had {@code s@v1} beside {@code s}. */
   private final Map<String, SuiteVersion> renamed = new HashMap<>();
 
+  private final boolean hadNoVersions;
+
   OldSuites(OldTree tree) {
     Set<String> names = Set.copyOf(tree.names("/suites"));
-    boolean hadNoVersions = tree.read("/store").isEmpty();
+    hadNoVersions = tree.read("/store").isEmpty();
     for (String name : names) {
       if (SuiteVersion.parse(name).orElse(null) instanceof SuiteVersion it
           && names.contains(it.suite())) {
@@ -42,6 +44,10 @@ final class OldSuites {
         }
       }
     }
+  }
+
+  boolean areOfVersionOne() {
+    return hadNoVersions;
   }
 
   /** Each name goes on meaning the text that it meant to the old version. */

@@ -25,6 +25,7 @@ import io.cutcheck.cluster.migration.OldRecords.Run;
 import io.cutcheck.cluster.migration.OldTree.Znode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Writes one run's rows, and those of its checks. Its files stay where they are. */
 record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
@@ -88,7 +89,7 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
                 .questions();
     String open = String.valueOf(Results.RUNNING).repeat(questions - old.statuses().length());
     var results =
-        new Results(old.statuses() + open, old.warned(), old.partlyConfirmed(), old.peaks());
+        new Results(old.statuses() + open, old.warned(), partlyConfirmed(old), old.peaks());
     var check =
         new CheckRow(
             id,
@@ -104,6 +105,16 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
     // The catalog deals out the jobs of an owner that is not up.
     Claim job = old.claim() == null ? new Claim("", JobOrigin.BACKGROUND) : old.claim();
     return check.with(new JobClaim(job.owner(), job.lane(), 0, null, false, 0, FIRST_BLOCK));
+  }
+
+  /** 1.0 said so only in the report, so none counts as confirmed until that has been read. */
+  private List<Integer> partlyConfirmed(Check old) {
+    return suites.areOfVersionOne()
+        ? IntStream.range(0, old.statuses().length())
+            .filter(at -> "hna".indexOf(Character.toLowerCase(old.statuses().charAt(at))) >= 0)
+            .boxed()
+            .toList()
+        : old.partlyConfirmed();
   }
 
   private FileSlice keep(Transaction tx, Blob blob) {

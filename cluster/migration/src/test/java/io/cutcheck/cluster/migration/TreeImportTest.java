@@ -3,6 +3,9 @@ package io.cutcheck.cluster.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
@@ -15,12 +18,14 @@ import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.UnreadReport;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.simulation.Recount;
 import java.nio.file.Path;
 import java.util.List;
@@ -195,6 +200,66 @@ class TreeImportTest {
       assertThat(isInDoubt(tx, "monday")).isEqualTo(doubted);
       new Doubt.Accept(Call.at(1), "mon").apply(tx);
       assertThat(isInDoubt(tx, "monday")).isFalse();
+    }
+  }
+
+  /** Its records did not say so, though its reports did. */
+  @Test
+  void whatVersionOneTookOnTrustIsNeverTakenForConfirmed() throws Exception {
+    try (var fixture = new Fixture("d6bdd11-disks", folder)) {
+      Rows imported = fixture.imported();
+      var catalog = new MemoryCatalog();
+      catalog.commit(
+          tx -> {
+            for (Row row : imported.scan(Key.EMPTY, Key.EMPTY.end(), Integer.MAX_VALUE)) {
+              tx.write(row.key(), row.value());
+            }
+            return null;
+          });
+      CheckRow trusted = nightlyOf(imported, "monday-1");
+      assertThat(trusted.results().partlyConfirmed()).containsExactly(0, 1, 2);
+
+      Fingerprints.fill(
+          catalog,
+          slice -> {
+            String file = slice.file();
+            JsonNode report =
+                Fixture.JSON.readTree(folder.resolve("node-0/store/" + file).toFile());
+            if (slice.equals(trusted.report())) {
+              report.withObject("/verdicts/1").put("certified", "confirmed in part: on trust");
+            }
+            return Fixture.JSON.writeValueAsBytes(report);
+          });
+
+      assertThat(catalog.inspect(rows -> nightlyOf(rows, "monday-1")).results().partlyConfirmed())
+          .containsExactly(1);
+      assertThat(catalog.inspect(rows -> nightlyOf(rows, "monday-2")).results().partlyConfirmed())
+          .isEmpty();
+      List<String> problems = catalog.inspect(Recount::problems);
+      assertThat(problems).isEmpty();
+    }
+  }
+
+  private static CheckRow nightlyOf(Rows rows, String run) {
+    long id = RunTable.RUNS.get(rows, run).orElseThrow().id();
+    return CheckTable.ofSuite(rows, id, "nightly").findFirst().orElseThrow();
+  }
+
+  @Test
+  void aDraftThatMayLackQuestionsDoesNotBecomeWhatABatchAsksByTheBareName() throws Exception {
+    try (var fixture = new Fixture("5939ae0c-disks", folder)) {
+      String only = "[q]\nquery = 'possibly false'\n";
+      String draft = SuiteVersion.draft("api", only).exactName();
+      fixture.create("/suites/api", only + "[r]\nquery = 'possibly true'\n");
+      fixture.create("/suites/" + draft, only);
+      fixture.create("/bindings/monday," + draft, Map.of("stored", draft));
+
+      Rows rows = fixture.imported();
+
+      assertThat(BatchTable.suiteToAsk(rows, "monday", "api").orElseThrow().questions())
+          .isEqualTo(2);
+      BatchRow monday = BatchTable.BATCHES.get(rows, "monday").orElseThrow();
+      assertThat(BatchTable.suiteToRead(rows, monday, "api")).contains(draft);
     }
   }
 
