@@ -20,6 +20,7 @@ A cluster that has run for a day does not give way, so that one forgotten disk a
 
 **Still open:** until such a node appears, the blank keepers serve. All that they can see is the same as at a first start: empty folders, the same flags, and no other node. So whatever makes them wait makes the first start wait too,
 and that must need no operator. A note in the machine's memory would help only if it was not rebooted, and would stop everybody who empties the folders to begin afresh.
+A flag for the first start, as etcd has, would close it. But the documented first start has none, and a flag that stays in a unit file is there after the loss too. So no fix is possible without a witness outside those machines, as a bucket is.
 
 ## Test
 

@@ -19,6 +19,9 @@ The old block lists only the restored nodes as holders and members, so nobody is
 **Still open:** after a reboot, in a new container or on a new machine. The three disks are then byte for byte what a power cut at the time of the copy would have left, and that must need no operator. The cluster stops once any node that
 knows better appears. Inode numbers would tell a copied folder from the original. But they would miss a volume's snapshot, and stop a cluster that was only moved, so they are not used.
 
+**No full fix is possible.** What the keepers do depends on their disks, their flags, the time and the messages that they get. After a power cut that began at the time of the copy and ended now, all four are the same.
+Waiting for a while does not help, since the other nodes may stay down for longer. Waiting for the operator after every long outage would, but a power cut must need none. Only a witness outside those machines tells, as a bucket is.
+
 ## Test
 
 `RebuildCommandTest.aWholeFolderThatIsPutBackWithoutARebootIsNotServed`.
