@@ -14,11 +14,11 @@ Only a rebuild knew that an archive on a node which has heard nothing of its clu
 
 ## Fix
 
-A start counts such a holder as away. **Not covered:** copies on nodes that have other ids than the holders had.
+A start counts such a holder as away. At first that missed copies on nodes with new ids, as a simulated cluster showed. So it asks whichever member has a holder's disk now.
 
 ## Test
 
-`RebuildTest.restoredArchivesDoNotVouchForAKeeperThatWasDown`.
+`RebuildTest.restoredArchivesDoNotVouchForAKeeperThatWasDown` and `restoredArchivesUnderNewIdsDoNotVouchForAKeeperThatWasDown`.
 
 ## Cost
 

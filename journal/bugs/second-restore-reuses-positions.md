@@ -14,12 +14,12 @@ A forced rebuild jumped a fixed distance beyond what the nodes at hand knew, so 
 
 ## Fix
 
-It jumps to a position that the time of day gives, 256 to a second. If a known position is beyond that, it makes the fixed jump.
+It jumps to a position that the time of day gives, 256 to a second, or [whole jumps beyond that](forced-rebuild-leaves-no-margin.md).
 
 ## Test
 
-`RebuildTest.aNodeThatKnowsOnlyEarlierRestoresStopsNothing`.
+`RebuildTest.aNodeThatKnowsOnlyEarlierRestoresUndoesNothing`.
 
 ## Cost
 
-Positions are larger. They can still be used again if the clock has gone back between two forced rebuilds, or the lost history has averaged over 256 blocks a second since the first. A higher rate would take the audit's ids beyond 2^53 before 2042.
+Positions are larger. A higher rate would take the audit's ids beyond 2^53 before 2042.

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,24 @@ public final class DiskArchive implements LogArchive {
   @Override
   public void confirm(LogBlock block, int copies) throws IOException, InterruptedException {
     sender.confirm(block, copies == 1);
+  }
+
+  @Override
+  public List<String> presentHolders(LogBlock block) throws InterruptedException {
+    var ids = new ArrayList<>(block.home().holders());
+    var away = new ArrayList<>(ids);
+    away.removeIf(id -> holders.peers().find(id).isPresent());
+    if (!away.isEmpty()) {
+      List<Member> others = holders.all().stream().filter(it -> !ids.contains(it.id())).toList();
+      for (var disk : holders.poll(others, Holder::inventory).all().entrySet()) {
+        if (disk.getValue().names().stream().filter(away::contains).findFirst().orElse(null)
+            instanceof String former) {
+          away.remove(former);
+          ids.set(ids.indexOf(former), disk.getKey().id());
+        }
+      }
+    }
+    return ids;
   }
 
   @Override

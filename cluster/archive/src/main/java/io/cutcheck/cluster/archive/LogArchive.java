@@ -65,6 +65,11 @@ public interface LogArchive {
     confirm(block);
   }
 
+  /** The block's holders. For one that is away, the member that has its disk now, if any. */
+  default List<String> presentHolders(LogBlock block) throws InterruptedException {
+    return block.home().holders();
+  }
+
   /**
    * For a leader that can't be sure that the head has not gone back.
    *

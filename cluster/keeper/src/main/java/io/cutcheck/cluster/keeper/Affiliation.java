@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -26,12 +28,6 @@ final class Affiliation {
       servers = List.copyOf(servers); // A damaged file fails here, while it is read.
     }
 
-    /** A keeper may have been replaced since, or two added. */
-    boolean sharesMostServersWith(List<String> others) {
-      long shared = servers.stream().filter(others::contains).count();
-      return 2 * shared > Math.max(servers.size(), others.size());
-    }
-
     /** Damage must not make up a cluster. */
     String checksum() {
       return Sha256.of((cluster + " " + servers).getBytes(StandardCharsets.UTF_8)).hash();
@@ -42,10 +38,15 @@ final class Affiliation {
 
   private final Path file;
   private final List<String> servers;
+  private final BooleanSupplier sameKeepers;
   private volatile Note noted = new Note(0, List.of());
 
-  /** The ensemble is ZooKeeper's connect string. */
-  Affiliation(Path store, String ensemble) {
+  /**
+   * @param ensemble ZooKeeper's connect string
+   * @param sameKeepers decides for a folder without the file, such as 3.0 has left
+   */
+  Affiliation(Path store, String ensemble, BooleanSupplier sameKeepers) {
+    this.sameKeepers = sameKeepers;
     file = store.resolve("ensemble.json");
     String[] parts = ensemble.split("/", 2);
     String root = parts.length > 1 ? "/" + parts[1] : "";
@@ -62,10 +63,23 @@ final class Affiliation {
     }
   }
 
-  /** The cluster that was at this node's ZooKeeper servers when it last ran, or zero. */
-  long clusterHere() {
+  /**
+   * The cluster that was at this node's ZooKeeper servers when it last ran, or zero.
+   *
+   * @param heard the newest position in its folder, or null
+   */
+  long clusterHere(Sighting heard) {
     Note last = noted;
-    return last.sharesMostServersWith(servers) ? last.cluster : 0;
+    if (last.cluster == 0) {
+      return heard != null && sameKeepers.getAsBoolean() ? heard.cluster() : 0;
+    }
+    return shareMost(last.servers, servers) ? last.cluster : 0;
+  }
+
+  /** A keeper may have been replaced since, or two added. */
+  static <T> boolean shareMost(List<T> some, List<T> others) {
+    return 2 * some.stream().filter(others::contains).count()
+        > Math.max(some.size(), others.size());
   }
 
   void start(BackgroundTasks tasks, WatchPoller poller, HeardPosition heard) {

@@ -89,7 +89,11 @@ public final class CatalogService implements AutoCloseable {
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
     KeeperRows.serve(context);
-    var affiliation = new Affiliation(data.resolve("store"), around.ensemble());
+    var affiliation =
+        new Affiliation(
+            data.resolve("store"),
+            around.ensemble(),
+            () -> context.reminders().wereItsKeepers(context.keepers()));
     heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), affiliation, level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
     var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);

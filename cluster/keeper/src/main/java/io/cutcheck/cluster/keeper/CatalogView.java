@@ -32,6 +32,14 @@ record CatalogView(Rows rows, BlockId at) {
     return same ? seen : sighting();
   }
 
+  /** The block of the last forced rebuild, or null. */
+  Sighting forced() {
+    long position = HistoryTable.forcedAt(rows);
+    return position == 0
+        ? null
+        : new Sighting(at.cluster(), position, HistoryTable.openAt(rows, position));
+  }
+
   /** Whether that block is one of this history's. */
   boolean includes(Sighting block) {
     return at != null

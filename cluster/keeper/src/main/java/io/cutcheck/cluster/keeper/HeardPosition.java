@@ -18,8 +18,9 @@ final class HeardPosition {
 
   /** It may be from an earlier process, and of a history that the keepers lack. */
   LogCall.Caller caller() {
-    long here = accepted instanceof Sighting at ? at.cluster() : affiliation.clusterHere();
-    return new LogCall.Caller(file.newest().orElse(null), level, here);
+    Sighting newest = file.newest().orElse(null);
+    long here = accepted instanceof Sighting at ? at.cluster() : affiliation.clusterHere(newest);
+    return new LogCall.Caller(newest, level, here);
   }
 
   /** For the answer to a call that showed {@link #caller}. */

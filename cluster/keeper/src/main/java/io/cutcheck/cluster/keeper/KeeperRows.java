@@ -20,6 +20,7 @@ record KeeperRows(String node, BlockId at) {
   static void serve(LogContext context) {
     CatalogReplica replica = context.replica();
     context.calls().serve(LogCall.ROWS_AT, _ -> replica.read(CatalogView::at));
+    context.calls().serve(LogCall.FORCED, _ -> replica.read(CatalogView::forced));
     context
         .calls()
         .serve(

@@ -91,14 +91,14 @@ final class LeaderStart {
     if (head.position() - head.base().position() <= 2) {
       return;
     }
-    List<String> holders = head.home().holders();
+    List<String> holders = context.archive().presentHolders(head);
     var shown = context.ask(holders, LogCall.SIGHTINGS, context.keeper());
     List<String> unsure =
         holders.stream()
             .filter(
                 node -> !shown.containsKey(node) || !shown.get(node).remembers(head.id().cluster()))
             .toList();
-    if (unsure.size() > 1 && unsure.stream().anyMatch(shown::containsKey)) {
+    if (unsure.size() > 1) {
       throw new Unavailable(
           "the catalog may have gone back: the holders "
               + unsure

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Envelope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A call between the nodes' parts of the log, and the messages of all such calls. A {@link
@@ -57,6 +58,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
 
   static final LogCall<Caller, BlockId> ROWS_AT =
       new LogCall<>("rows-at", Caller.class, BlockId.class, LONG);
+  static final LogCall<Caller, Sighting> FORCED =
+      new LogCall<>("forced", Caller.class, Sighting.class, LONG);
   static final LogCall<Caller, Offer> ROWS =
       new LogCall<>("rows", Caller.class, Offer.class, WHOLE_CATALOG);
 
@@ -122,7 +125,16 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
     }
 
     boolean remembers(long cluster) {
-      return all.subList(0, all.size() - relayed).stream().anyMatch(it -> it.cluster() == cluster);
+      return own().anyMatch(it -> it.cluster() == cluster);
+    }
+
+    boolean hasReached(Sighting block) {
+      return own()
+          .anyMatch(it -> it.cluster() == block.cluster() && it.position() >= block.position());
+    }
+
+    private Stream<Sighting> own() {
+      return all.subList(0, all.size() - relayed).stream();
     }
   }
 

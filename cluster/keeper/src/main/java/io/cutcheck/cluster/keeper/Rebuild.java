@@ -93,6 +93,7 @@ final class Rebuild {
     try (DraftRows rows = emptyRows()) {
       RebuildSource source = RebuildSource.survey(context, chain.head().block());
       source.replay(rows);
+      source.requireNoOtherRestore(rows);
       source.doubtBackup(repair.backupOf(), rows);
       if (source.doubts().isEmpty()) {
         if (isOfOtherCluster(repair.backupOf(), rows)) {
@@ -207,6 +208,7 @@ final class Rebuild {
     try (DraftRows copy = emptyRows()) {
       if (further.isPresent()) {
         further.get().copyTo(copy, context);
+        source.requireNoOtherRestore(copy);
       }
       DraftRows rows = further.isPresent() ? copy : replayed;
       jump(rows, source);
@@ -249,11 +251,13 @@ final class Rebuild {
           "nothing was rebuilt: that catalog keeps its files on %s, and these nodes on %s. Correct their --store"
               .formatted(recorded, source.location()));
     }
+    requireNoOlderMember(rows.read(HistoryTable::level));
     Call call =
         Call.at(rows.at().position() - 1).by("rebuild", Prefixes.ANY, context.clock().now());
     var removed = new ArrayList<String>();
     rows.write(
         tx -> {
+          HistoryTable.raiseLevel(tx, context.level());
           Doubt.raise(tx);
           removed.addAll(RestoredAccess.removeAll(tx, call));
           takeOver(tx, source, rows.at().cluster());
@@ -264,6 +268,20 @@ final class Rebuild {
             : " These may have been revoked, so they were removed; make again those that you need: %s."
                 .formatted(String.join(", ", removed));
     return begin(rows, source, HistoryTable::force, what + "." + IN_DOUBT + access);
+  }
+
+  /** An older leader would let runs expire despite the doubt, so force ends an upgrade. */
+  private void requireNoOlderMember(int level) throws RebuildRefused {
+    List<String> older =
+        context.peers().all().stream()
+            .filter(node -> node.formatLevel() >= level && node.formatLevel() < context.level())
+            .map(Member::id)
+            .toList();
+    if (!older.isEmpty()) {
+      throw new RebuildRefused(
+          "nothing was rebuilt, because %s run an older version, which could not keep the restored runs safe. Upgrade or stop them, and repeat this"
+              .formatted(older));
+    }
   }
 
   /** The members, their disks and their bucket are this cluster's from now on. */

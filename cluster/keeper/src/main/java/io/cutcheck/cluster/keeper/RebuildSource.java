@@ -176,6 +176,36 @@ final class RebuildSource {
     }
   }
 
+  /**
+   * Of two forced rebuilds that knew nothing of each other, the abandoned one may have the higher
+   * positions. So these rows may not replace a keeper's that come from another such rebuild. In a
+   * bucket the pointers tell which came last.
+   */
+  void requireNoOtherRestore(DraftRows rows) throws IOException, InterruptedException {
+    if (context.archive() instanceof BucketArchive
+        || !(rows.view(CatalogView::forced) instanceof Sighting own)) {
+      return;
+    }
+    var forced = context.ask(List.copyOf(sightings.keySet()), LogCall.FORCED, context.keeper());
+    var others = new ArrayList<String>();
+    var these = new ArrayList<String>();
+    for (String node : sightings.keySet()) {
+      if (forced.get(node) instanceof Sighting its
+          && its.cluster() == own.cluster()
+          && its.position() < own.position()
+          && !rows.view(view -> view.includes(its))) {
+        others.add(node);
+      } else if (sightings.get(node).hasReached(own)) {
+        these.add(node);
+      }
+    }
+    if (!others.isEmpty()) {
+      throw new RebuildRefused(
+          "nothing was rebuilt, because the nodes come from two restores that knew nothing of each other: %s from one, and %s from the other. Stop the nodes of the restore that you give up, move all but `store` out of their folders, start them, and repeat this"
+              .formatted(others, these.isEmpty() ? "the archive" : these));
+    }
+  }
+
   private void doubtStores(DraftRows rows) throws IOException, InterruptedException {
     rows.read(this::foreignStores)
         .inWords()
@@ -230,8 +260,9 @@ final class RebuildSource {
   }
 
   /**
-   * So far ahead that no position or id is used again. Only the time of day orders this rebuild
-   * after one that nobody here knows of. A history that is ahead of the clock makes a fixed jump.
+   * At least a jump ahead of all that is known, so that no position or id of a lost block is used
+   * again. Only the time of day tells this rebuild from one that nobody here knows of, so it lands
+   * on the clock's position, or whole jumps beyond that.
    */
   BlockId farBeyond(BlockId at) {
     long heard =
@@ -241,6 +272,6 @@ final class RebuildSource {
             .reduce(at.position(), Math::max);
     long known = Math.max(Math.max(heard, chain.highest()), head == null ? 0 : head.position());
     long byTime = Duration.between(EPOCH, context.clock().now()).toSeconds() * POSITIONS_A_SECOND;
-    return at.jumpTo(byTime > known + 1 ? byTime : known + JUMP);
+    return at.jumpTo(byTime + JUMP * Math.max(0, Math.ceilDiv(known + JUMP - byTime, JUMP)));
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +47,7 @@ final class Reminders {
   private final Path file;
   private final Peers peers;
   private final BackgroundTasks tasks;
+  private final List<URI> keepersAtStart;
   private final Set<String> underWay = ConcurrentHashMap.newKeySet();
 
   /** The highest of each term. */
@@ -62,6 +64,7 @@ final class Reminders {
     } catch (IOException none) {
       // The node is new, or has lost what only spares time.
     }
+    keepersAtStart = known.keepers().stream().map(Member::url).toList();
   }
 
   void start(KeeperList keepers, WatchPoller poller, HeardPosition heard) {
@@ -86,6 +89,16 @@ final class Reminders {
             }
           }
         });
+  }
+
+  /** Whether most of these keepers are where this node had last seen its own, before it started. */
+  boolean wereItsKeepers(KeeperList keepers) {
+    return Affiliation.shareMost(
+        keepersAtStart,
+        keepers.nodes().stream()
+            .flatMap(node -> peers.find(node).stream())
+            .map(Member::url)
+            .toList());
   }
 
   /** A keeper that is away is forgotten only once as many are back. */

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
@@ -486,9 +487,10 @@ class RebuildTest {
         });
   }
 
+  /** After two restores in a row its positions are the higher ones, so it stops the cluster. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aNodeThatKnowsOnlyEarlierRestoresStopsNothing(int restores) {
+  void aNodeThatKnowsOnlyEarlierRestoresUndoesNothing(int restores) {
     play(
         4,
         Home.DISKS,
@@ -510,6 +512,19 @@ class RebuildTest {
           }
           log.rebuild("n0", false, backup);
           append(log, "c");
+          if (restores == 2) {
+            log.startAll();
+            log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+            for (boolean force : List.of(false, true)) {
+              assertThatThrownBy(() -> log.rebuild("n0", force, NO_BACKUP))
+                  .isInstanceOf(RebuildRefused.class)
+                  .hasMessageContainingAll("two restores", "[n3] from the other");
+            }
+            log.kill("n3");
+            log.setDisk("n3", log.blankDisk());
+            log.startAll();
+            log.rebuild("n0", true, NO_BACKUP);
+          }
           log.startAll();
           log.awaitWhole();
           log.cluster.clock().sleep(Duration.ofMinutes(1));
@@ -710,6 +725,114 @@ class RebuildTest {
           assertThat(log.rebuild("n0", false, backup).message())
               .contains("rebuilt from the backup");
           assertThat(names(log, "n1")).containsExactly("a", "b", "c");
+        });
+  }
+
+  /** Of all nodes' disks. Returns the position from which the cluster goes on. */
+  private static long restoreAfterLoss(SimulatedLog log, Optional<Path> backup) throws Exception {
+    blank(log, log.nodes);
+    log.startAll();
+    long position = log.rebuild("n0", false, backup).position();
+    log.awaitWhole();
+    return position;
+  }
+
+  @Test
+  void restoresLeaveRoomForWhatWasLostAndLandApartThoughTheBackupIsAheadOfTheClock() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          long first = restoreAfterLoss(log, backup(log));
+          Optional<Path> backup = backup(log);
+          long second = restoreAfterLoss(log, backup);
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+
+          assertThat(second).isGreaterThan(first + (1L << 30));
+          assertThat(restoreAfterLoss(log, backup)).isGreaterThan(second + 10_000);
+        });
+  }
+
+  @Test
+  void noOlderNodeCanLeadACatalogThatIsInDoubt() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Optional<Path> backup = backup(log);
+          blank(log, log.nodes);
+          for (String node : List.of("n0", "n1")) {
+            log.levels.put(node, FormatLevel.SECOND);
+            log.start(node);
+          }
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+          log.start("n2");
+          log.cluster.clock().sleep(Duration.ofSeconds(5));
+
+          assertThatThrownBy(() -> log.rebuild("n0", true, backup))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContaining("[n2] run an older version");
+          log.kill("n2");
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+          log.rebuild("n0", true, backup);
+          assertThat(log.read("n0", new Ledger.GetState()).level()).isEqualTo(FormatLevel.SECOND);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFolderOf30StopsASecondClusterOnlyAtItsOwnKeepers(boolean sameKeepers) {
+    play(
+        5,
+        Home.DISKS,
+        log -> {
+          log.cluster.clock().sleep(Duration.ofSeconds(6));
+          for (String node : List.of("n3", "n4")) {
+            log.kill(node);
+            Files.delete(log.disk(node).folder().resolve("store/ensemble.json"));
+          }
+          blank(log, log.keepers());
+          if (!sameKeepers) {
+            log.rename("n1", "x1");
+            log.rename("n2", "x2");
+          }
+          for (String keeper : log.keepers()) {
+            log.start(keeper);
+          }
+          append(log, "new");
+          log.startAll();
+
+          if (sameKeepers) {
+            log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+            log.rebuild("n0", true, NO_BACKUP);
+          }
+          log.awaitWhole();
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+          assertThat(names(log, "n3")).isEqualTo(sameKeepers ? List.of("a", "b") : List.of("new"));
+        });
+  }
+
+  @Test
+  void restoredArchivesUnderNewIdsDoNotVouchForAKeeperThatWasDown() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Map<String, SimulatedLog.Disk> copies = copyOfArchives(log);
+          log.kill("n2");
+          Arbiter.Versioned head = log.arbiter.head();
+          append(log, "lost");
+          for (String node : List.of("n0", "n1")) {
+            log.kill(node);
+            log.setDisk(node, copies.get(node));
+            log.rename(node, "new-" + node);
+          }
+          log.arbiter.rollBack(head);
+          log.startAll();
+
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n2"));
+          assertThatThrownBy(() -> log.rebuild("n2", false, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class);
         });
   }
 }
