@@ -15,6 +15,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.MemoryLimitException;
@@ -32,6 +35,8 @@ import org.apache.commons.io.IOUtils;
 record FileContent(Kind kind, InputStream plain) implements Closeable {
   enum Kind {
     LOG,
+    /** One object that has only {@code init}: a log without any event, or settings. */
+    ONLY_INIT,
     /** A tar or a zip. */
     ARCHIVE,
     /** Packed in a way that can't be opened here. */
@@ -40,10 +45,12 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     DAMAGED,
     /** JSON that a log may have, but that does nothing, such as {@code {}}. Settings look alike. */
     IDLE,
+    /** A program or its core dump, which may have any text in it. */
+    PROGRAM,
     NO_LOG;
 
     boolean mayHoldLogs() {
-      return this != IDLE && this != NO_LOG;
+      return this != IDLE && this != PROGRAM && this != NO_LOG;
     }
   }
 
@@ -72,7 +79,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       Pattern.compile(
           "7z\\xbc\\xaf|Rar!\\x1a|07070[127]\\p{XDigit}{70}|LZIP\\x01|\\x89LZO|\\x5d\\x00\\x00(?s:..)\\xff{8}|\\x1f\\x9d\\x90");
 
-  private static final Set<String> ACTIONS = Set.of("init", "set", "send", "recv", "recv_again");
+  static final Set<String> ACTIONS = Set.of("init", "set", "send", "recv", "recv_again");
   private static final Set<String> REMARKS = Set.of("end", "seq", "label", "ts", "meta");
 
   private static final ObjectMapper JSON =
@@ -82,7 +89,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   /** A failure to read counts as damage. Closing the result closes the file. */
   static FileContent of(InputStream file) {
     var head = new ByteArrayOutputStream();
-    InputStream plain = new BufferedInputStream(file);
+    var plain = new BufferedInputStream(file);
     boolean damaged = false;
     try {
       for (int layers = 0; compressorOf(plain) instanceof String format; layers++) {
@@ -91,8 +98,10 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
         }
         plain =
             new BufferedInputStream(
-                new CompressorStreamFactory(true, MOST_DECODER_KIB)
-                    .createCompressorInputStream(format, plain),
+                CompressorStreamFactory.GZIP.equals(format)
+                    ? Gzip.openPadded(plain)
+                    : new CompressorStreamFactory(true, MOST_DECODER_KIB)
+                        .createCompressorInputStream(format, plain),
                 TAR_HEADER_BYTES);
       }
       IOUtils.copyLarge(plain, head, 0, HEAD_BYTES, new byte[TAR_HEADER_BYTES]);
@@ -124,10 +133,53 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     if (isArchive(start)) {
       return Kind.ARCHIVE;
     }
-    if (FOREIGN_MAGIC.matcher(new String(start, ISO_8859_1)).lookingAt()) {
+    String text = new String(start, ISO_8859_1);
+    if (FOREIGN_MAGIC.matcher(text).lookingAt()) {
       return Kind.FOREIGN;
     }
-    return kindOfText(start);
+    if (text.startsWith("\177ELF")) {
+      return Kind.PROGRAM;
+    }
+    return start.length < HEAD_BYTES && tellingKeysOf(start, start.length).equals(Set.of("init"))
+        ? Kind.ONLY_INIT
+        : kindOfText(start);
+  }
+
+  /** Its actions, {@code seq} and {@code end}. None unless it is one object that a log may have. */
+  static Set<String> tellingKeysOf(byte[] text, int length) {
+    try (JsonParser json = JSON.createParser(text, 0, length)) {
+      var keys = new HashSet<String>();
+      boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
+      while (isObject && json.nextFieldName() instanceof String key) {
+        if (!valueFits(key, json)) {
+          return Set.of();
+        }
+        keys.add(key);
+      }
+      keys.removeAll(Set.of("label", "ts", "meta"));
+      return json.nextToken() == null ? keys : Set.of();
+    } catch (IOException _) {
+      return Set.of();
+    }
+  }
+
+  /** Whether a log gives a value to one of these. */
+  static boolean hasAnyVariable(InputStream log, Set<String> names) throws IOException {
+    try (JsonParser json = JSON.createParser(log)) {
+      while (json.nextToken() instanceof JsonToken token) {
+        if (token == JsonToken.FIELD_NAME
+            && json.getParsingContext().getNestingDepth() == 2
+            && names.contains(json.currentName())) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** The variables of an {@link Kind#ONLY_INIT}. Reads it. */
+  List<String> initialNames() throws IOException {
+    return JSON.readTree(plain).path("init").propertyStream().map(Map.Entry::getKey).toList();
   }
 
   private static boolean isArchive(byte[] start) {
@@ -147,10 +199,8 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       JsonToken next = first == JsonToken.START_ARRAY ? json.nextToken() : first;
       while (next == JsonToken.START_OBJECT && !acts) {
         while (json.nextFieldName() instanceof String key) {
-          boolean isAction = ACTIONS.contains(key);
-          acts |= isAction;
-          json.nextToken();
-          if (!(isAction || REMARKS.contains(key)) || !fits(key, JSON.readTree(json))) {
+          acts |= ACTIONS.contains(key);
+          if (!valueFits(key, json)) {
             return Kind.NO_LOG;
           }
         }
@@ -163,6 +213,11 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.NO_LOG;
     }
     return acts || goesOnLikeALog(start, lines) ? Kind.LOG : Kind.IDLE;
+  }
+
+  private static boolean valueFits(String key, JsonParser json) throws IOException {
+    json.nextToken();
+    return (ACTIONS.contains(key) || REMARKS.contains(key)) && fits(key, JSON.readTree(json));
   }
 
   private static boolean fits(String key, JsonNode value) {

@@ -66,7 +66,7 @@ public final class FolderOfRuns {
       return true;
     }
     try (FileContent content = FileContent.of(file.open())) {
-      return content.kind().mayHoldLogs();
+      return content.kind().mayHoldLogs() && content.kind() != FileContent.Kind.ONLY_INIT;
     } catch (IOException _) {
       return true;
     }

@@ -68,7 +68,9 @@ public final class RunSource {
   /** Whether a file with any other path can, as it begins. Reads little of it, and closes it. */
   public static boolean mayHoldLogs(InputStream file) throws IOException {
     try (FileContent content = FileContent.of(file)) {
-      return content.kind().mayHoldLogs();
+      return content.kind().mayHoldLogs()
+          || content.kind() != FileContent.Kind.PROGRAM
+              && EmbeddedLines.ofText(content.plain()).showALog();
     }
   }
 

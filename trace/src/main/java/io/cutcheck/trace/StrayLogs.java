@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.CloseShieldInputStream;
@@ -38,6 +39,7 @@ final class StrayLogs {
 
   private final Map<String, Archive.Entry> logsByProcess = new HashMap<>();
   private final Set<Archive.Content> read = new HashSet<>();
+  private final Map<String, Long> checksums = new HashMap<>();
   private final Runnable progressHook;
   private long bytesLeft = FREE_BYTES;
 
@@ -112,16 +114,64 @@ final class StrayLogs {
         case LOG -> !isCopy(namesakeOf(name), plain);
         case ARCHIVE -> depth == MOST_NESTED_ARCHIVES || hasOtherLogs(plain, depth + 1);
         case FOREIGN, DAMAGED -> true;
+        case ONLY_INIT ->
+            namesakeOf(name) != null || Archive.matters(name)
+                ? !isCopy(namesakeOf(name), plain)
+                : logsMentionAny(content.initialNames());
         case IDLE ->
             isNamedAsAnArchive(name)
-                || Compression.of(name) != null && !isCopy(namesakeOf(name), plain);
-        case NO_LOG -> isNamedAsAnArchive(name);
+                || (Compression.of(name) == null
+                    ? hasOtherLines(name, plain)
+                    : !isCopy(namesakeOf(name), plain));
+        case NO_LOG -> isNamedAsAnArchive(name) || hasOtherLines(name, plain);
+        case PROGRAM -> isNamedAsAnArchive(name);
       };
     }
   }
 
+  /** A program's output may repeat its own log, or all of them. */
+  private boolean hasOtherLines(String name, InputStream plain) throws IOException {
+    EmbeddedLines lines = EmbeddedLines.ofText(plain);
+    if (bytesLeft < 0) {
+      return true;
+    }
+    if (!lines.showALog()
+        || namesakeOf(name) instanceof Archive.Entry own && checksumOf(own) == lines.checksum()) {
+      return false;
+    }
+    long ofAll = 0;
+    for (Archive.Entry log : logsByProcess.values()) {
+      ofAll += checksumOf(log);
+    }
+    return logsByProcess.size() < 2 || ofAll != lines.checksum();
+  }
+
+  private long checksumOf(Archive.Entry log) throws IOException {
+    if (!checksums.containsKey(log.path())) {
+      bytesLeft += MOST_EXPANSION * log.size();
+      try (FileContent content = FileContent.of(open(log))) {
+        checksums.put(log.path(), EmbeddedLines.ofLog(new Metered(content.plain())).checksum());
+      }
+    }
+    return checksums.get(log.path());
+  }
+
+  /** A process shares some variable with the others, and settings don't. */
+  private boolean logsMentionAny(List<String> names) throws IOException {
+    var wanted = new HashSet<>(names);
+    for (Archive.Entry log : logsByProcess.values()) {
+      try (FileContent content = FileContent.of(open(log))) {
+        if (FileContent.hasAnyVariable(new Metered(content.plain()), wanted)) {
+          return true;
+        }
+      }
+    }
+    return wanted.isEmpty();
+  }
+
   private boolean hasOtherLogs(Metered archive, int depth) throws IOException {
-    try (ArchiveInputStream<?> entries = entriesOf(archive)) {
+    var plain = new BufferedInputStream(archive);
+    try (ArchiveInputStream<?> entries = entriesOf(plain)) {
       while (archive.nextOf(entries) instanceof ArchiveEntry entry) {
         String name = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
         var content = new Metered(entries);
@@ -130,19 +180,30 @@ final class StrayLogs {
         }
         IOUtils.consume(content);
       }
-      IOUtils.consume(archive);
-      return !archive.hasEndOf(entries);
+      // The library ends a tar at its first zeroed header, whatever follows.
+      boolean goesOn = !isAllZeros(plain) && entries instanceof TarArchiveInputStream;
+      return goesOn || !archive.hasEndOf(entries);
     }
   }
 
-  private static ArchiveInputStream<?> entriesOf(InputStream archive) throws IOException {
-    var plain = new BufferedInputStream(archive);
+  /** Reads all of it. */
+  private static boolean isAllZeros(InputStream rest) throws IOException {
+    byte[] zeros = new byte[IOUtils.DEFAULT_BUFFER_SIZE];
+    byte[] chunk = zeros.clone();
+    boolean all = true;
+    for (int count = 0; count >= 0; count = rest.read(chunk)) {
+      all &= Arrays.equals(chunk, 0, count, zeros, 0, count);
+    }
+    return all;
+  }
+
+  private static ArchiveInputStream<?> entriesOf(BufferedInputStream plain) throws IOException {
     plain.mark(Integer.BYTES);
     byte[] magic = plain.readNBytes(Integer.BYTES);
     plain.reset();
     return ZipArchiveInputStream.matches(magic, magic.length)
         ? new ZipArchiveInputStream(plain, "UTF-8", true, true)
-        : new TarArchiveInputStream(plain, "UTF-8");
+        : new TarArchiveInputStream(plain, TarConstants.DEFAULT_RCDSIZE, "UTF-8");
   }
 
   private static boolean isCopy(Archive.Entry log, InputStream plain) throws IOException {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,9 +46,29 @@ class StrayLogsTest {
         arguments("b.out", bytes("{\"label\":\"tick\"}\n".repeat(9000) + TEXT)),
         arguments("b.txt", TEXT.getBytes(UTF_16)),
         arguments("b.json", bytes("[\n {\n  \"set\": {\"x\": 1}\n }\n]")),
+        arguments("b.out", bytes("Picked up JAVA_TOOL_OPTIONS: -Xmx1g\n" + TEXT)),
+        arguments("b.stdout", bytes("starting\n".repeat(20_000) + TEXT)),
+        arguments("b.dated", bytes("2027 start\n{\"set\":{\"x\":1}}")),
+        arguments("b.header", bytes("{\"level\":\"info\"}\r\n" + TEXT)),
+        arguments("b.pod", bytes(TEXT.replaceAll("(?m)^", "2027-01-09T11:00:00Z stdout F "))),
+        arguments("b.utf16", ("starting\n" + TEXT).getBytes(UTF_16)),
+        arguments("a.out", bytes("restarted\n{\"set\":{\"x\":2}}\n")),
+        arguments("idle.json", bytes("{\"init\":{\"x\":1}}")),
+        arguments("ended.json", bytes("{\"init\":{\"y\":1}}\n{\"end\":0}")),
+        arguments("idle.ndjson", bytes("{\"init\":{\"y\":1}}")),
         arguments("b.gz", compressed("gz", LOG)),
         arguments("b.jsonl.xz", compressed("xz", LOG)),
         arguments("b.tar", host),
+        arguments("joined.tar", ArrayUtils.addAll(tar(Map.of("note", bytes("x"))), host)),
+        arguments(
+            "hole.tar",
+            ArrayUtils.addAll(
+                Arrays.copyOf(tar(Map.of("note", bytes("x"))), 4096),
+                Arrays.copyOf(tar(Map.of("b.jsonl", LOG)), 6144))),
+        arguments(
+            "gap.tar",
+            ArrayUtils.addAll(
+                Arrays.copyOf(tar(Map.of("note", bytes("x"))), 1536), Arrays.copyOf(LOG, 2048))),
         arguments("zeroed.tar", new byte[10_240]),
         arguments("no-end.tar", Arrays.copyOf(tar(Map.of("note", bytes("x"))), 1024)),
         arguments("no-end.zip", Arrays.copyOf(zip("note", bytes("x")), 56)),
@@ -69,6 +91,13 @@ class StrayLogsTest {
         arguments("a.log", bytes("12:00 started\n")),
         arguments("b.log", bytes("{\"ts\":1,\"level\":\"info\",\"set\":{}}\n")),
         arguments("config.json", bytes("{}")),
+        arguments("config.json", bytes("{\"init\":{\"nodes\":3}}")),
+        arguments("pretty.json", bytes("{\n \"init\": {\n  \"loss\": 0.1\n }\n}\n")),
+        arguments("a.out", bytes("starting\n" + TEXT.replace("\n", "\nworking\n"))),
+        arguments("store.log", bytes("12:00 got {\"set\":{\"k\":1}}\n12:01 got {\"set\":{}}\n")),
+        arguments(
+            "cut.gz", Arrays.copyOf(compressed("gz", bytes("started\n".repeat(99_999))), 900)),
+        arguments("core.7", bytes("\177ELF\n" + TEXT)),
         arguments("times.json", bytes("{\"end\":1799020800,\"label\":\"nightly\"}")),
         arguments("options.json", bytes("{\"init\":true}")),
         arguments("self.tar.sha256", bytes("e3b0c442  self.tar")),
@@ -78,6 +107,8 @@ class StrayLogsTest {
         arguments("stats.json", bytes("{\"send\":[12,40],\"recv\":[11,40]}")),
         arguments("metrics.tar", tar(Map.of("metrics.jsonl", bytes("{\"cpu\":0.5}")))),
         arguments("cores.tar.xz", compressed("xz", tar(Map.of("core", new byte[1 << 20])))),
+        arguments(
+            "padded.tgz", Arrays.copyOf(compressed("gz", tar(Map.of("note", bytes("x")))), 10_240)),
         arguments("app.jar", zip("Main.class", new byte[99])),
         arguments("a.json", LOG),
         arguments("self.tgz", compressed("gz", tar(Map.of("run/a.jsonl", LOG)))));
@@ -101,6 +132,17 @@ class StrayLogsTest {
     for (RunSource run : everyFormOfARunWith(name, content)) {
       assertThat(Traces.read(run).warnings()).isEmpty();
     }
+  }
+
+  @Test
+  void outputMayRepeatAllTheLogsButNoMore() throws Exception {
+    String twice = TEXT.replaceAll("(?m)^.+", "a | $0\nb | $0");
+    Map<String, String> files = new HashMap<>(Map.of("a.jsonl", TEXT, "b.jsonl", TEXT));
+    files.put("all.txt", twice);
+    assertThat(Traces.read(RunSource.ofLogs("r", files)).warnings()).isEmpty();
+    files.put("all.txt", twice + "c | {\"set\":{\"x\":1}}");
+    assertThatThrownBy(() -> Traces.read(RunSource.ofLogs("r", files)))
+        .hasMessageContaining("would be left out");
   }
 
   @Test
