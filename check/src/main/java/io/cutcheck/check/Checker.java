@@ -103,13 +103,13 @@ public final class Checker {
    */
   public Verdict check(Question question, CheckOptions options) {
     long start = nanoTime.getAsLong();
-    Verdict verdict = answer(question, options, true);
+    Verdict verdict = new GuessedPasses(trace).withheld(question, answer(question, options, true));
     return verdict.withStat("millis", millisSince(start));
   }
 
   /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
   public Verdict decide(Question question, CheckOptions options) {
-    return answer(question, options, false);
+    return new GuessedPasses(trace).withheld(question, answer(question, options, false));
   }
 
   private Verdict answer(Question question, CheckOptions options, boolean explained) {

@@ -78,8 +78,9 @@ final class ImportCommand {
       if (!imported.warnings().isEmpty()) {
         err()
             .println(
-                "note: every check of the run repeats these warnings, and exits 2 with --strict. If"
-                    + " you can rule one out, import with --accept and its name");
+                "note: every check of the run repeats these warnings, and exits 2 with --strict. A"
+                    + " pass that may rest on a guessed order is incomplete. If you can rule one"
+                    + " out, import with --accept and its name");
       }
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());

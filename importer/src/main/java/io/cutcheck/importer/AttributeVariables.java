@@ -69,13 +69,16 @@ final class AttributeVariables {
   }
 
   void set(RunBuilder.ImportedEvent event, Map<String, Object> attributes, List<String> stale) {
-    event.reset(stale.stream().map(key -> renamed.getOrDefault(key, key)).toList());
+    event.reset(stale.stream().map(this::variableOf).toList());
     attributes.forEach(
         (key, given) -> {
           Object value = types.get(key).size() > 1 ? asInteger(given) : given;
-          event.set(
-              renamed.getOrDefault(key, key), value instanceof Double ? value.toString() : value);
+          event.set(variableOf(key), value instanceof Double ? value.toString() : value);
         });
+  }
+
+  String variableOf(String key) {
+    return renamed.getOrDefault(key, key);
   }
 
   private void noteTypes(Map<String, Object> attributes, Set<String> withFractions) {

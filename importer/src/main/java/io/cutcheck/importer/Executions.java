@@ -39,7 +39,11 @@ final class Executions {
     if (files.size() > 1
         && haveSameNamedParts(files)
         && !anyHostGoesOn(sections)
-        && byProcess(sections).size() > 1) {
+        && (byProcess(sections).size() > 1
+            || files.stream().anyMatch(it -> titledParts(it).size() > 1))) {
+      if (byProcess(sections).size() == 1) {
+        doubtDivision(files.getFirst().origin(), sections, doubts);
+      }
       return List.copyOf(
           sections.stream()
               .collect(groupingBy(LogSection::title, LinkedHashMap::new, toList()))
@@ -54,8 +58,17 @@ final class Executions {
         requireSameHosts(executions);
         requireSameParts(executions, files);
       }
+      if (files.size() > 1 && executions.size() == 1) {
+        requireJoinedParts(sections, files);
+      }
       return executions;
     }
+    doubtDivision(origin, sections, doubts);
+    return sections.stream().map(List::of).toList();
+  }
+
+  private static void doubtDivision(
+      DelimiterOrigin origin, List<LogSection> sections, ImportDoubts doubts) {
     Set<String> firstHosts = sections.getFirst().hosts();
     if (origin == DelimiterOrigin.NOBODY
         && sections.stream().anyMatch(it -> Collections.disjoint(it.hosts(), firstHosts))) {
@@ -65,7 +78,33 @@ final class Executions {
               + ": lines such as \"=== name ===\" divide it into executions that share no host. If"
               + " it is one run, give --delimiter ''");
     }
-    return sections.stream().map(List::of).toList();
+  }
+
+  private static List<LogSection> titledParts(ShiVizFile file) {
+    return file.sections().stream()
+        .filter(it -> it.title() != null && !it.events().isEmpty())
+        .toList();
+  }
+
+  /** Parts of a file that no chain of clocks joins may be executions whose hosts have new names. */
+  private static void requireJoinedParts(List<LogSection> sections, List<ShiVizFile> files)
+      throws ImportException {
+    Map<String, Set<String>> groups = new HashMap<>();
+    for (LogSection part : sections) {
+      Set<String> joined = new HashSet<>(part.hosts());
+      part.events().forEach(event -> joined.addAll(event.clock().keySet()));
+      List.copyOf(joined).forEach(host -> joined.addAll(groups.getOrDefault(host, Set.of())));
+      joined.forEach(host -> groups.put(host, joined));
+    }
+    for (ShiVizFile file : files) {
+      Set<String> hosts = hostsOf(titledParts(file));
+      if (hosts.stream().limit(1).anyMatch(host -> !groups.get(host).containsAll(hosts))) {
+        throw new ImportException(
+            titledParts(file).getFirst().file()
+                + ": its parts share no host, so they may be one run or several. If they are one,"
+                + " give --delimiter ''; otherwise import the parts of one execution alone");
+      }
+    }
   }
 
   /** Its title has the date, as in "Execution #Mon Jan 2 15:04:05 UTC 2006". */

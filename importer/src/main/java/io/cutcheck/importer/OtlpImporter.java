@@ -162,7 +162,7 @@ public final class OtlpImporter {
     }
     doubts.addAll(inputDoubts);
     List<String> notes = new ArrayList<>();
-    RunBuilder run = SpanRun.of(spans.all(), unit, doubts, notes);
+    RunBuilder run = SpanRun.of(spans.all(), unit, options.accepted(), doubts, notes);
     ImportResult.ImportedRun imported = run.finish("otlp", options, notes);
     InitialValue.requireProcesses(options.initialValues(), List.of(run));
     return new ImportResult(List.of(imported), notes, doubts.warnings());

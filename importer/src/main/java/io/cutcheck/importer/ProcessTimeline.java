@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -80,6 +82,35 @@ final class ProcessTimeline {
     return index > 0
         && ordered.get(index).time - ordered.get(index - 1).time < tickOf(ordered.get(index - 1))
         && !ordered.get(index).certainlyAfter.contains(ordered.get(index - 1));
+  }
+
+  /**
+   * For each point, the index of the first that it is not proven to follow, or else its own. A
+   * clock that has been stepped proves nothing, since when and how far is not known.
+   */
+  int[] firstUnproven(Set<DoubtKind> accepted) {
+    int[] first = new int[ordered.size()];
+    if (!accepted.contains(DoubtKind.ODD_TIMES)
+        && ordered.stream().anyMatch(it -> it.wasMoved() || it.laterCause().isPresent())) {
+      return first;
+    }
+    // From each time until which some point may have happened, to the first such point.
+    TreeMap<Long, Integer> reaching = new TreeMap<>();
+    int lastGuess = 0;
+    for (int at = 0; at < first.length; at++) {
+      SpanPoint point = ordered.get(at);
+      long until = point.time + Math.min(tickOf(point) - 1, Long.MAX_VALUE - point.time);
+      if (reaching.isEmpty() || until > reaching.lastKey()) {
+        reaching.put(until, at);
+      }
+      lastGuess = isGuess(at) && !accepted.contains(DoubtKind.GUESSED_ORDER) ? at : lastGuess;
+      int from = reaching.ceilingEntry(point.time).getValue();
+      while (from < lastGuess && point.certainlyAfter.contains(ordered.get(from))) {
+        from++;
+      }
+      first[at] = from < lastGuess ? from : at;
+    }
+    return first;
   }
 
   /** An end that was rounded down to before its start is reported as that start. */

@@ -95,10 +95,10 @@ final class SpanConstraints {
     starts.put(span.id(), points.getLast());
     for (SpanEvent event : span.events().stream().sorted(comparingLong(SpanEvent::time)).toList()) {
       long time = Math.clamp(event.time(), span.start(), span.end());
-      if (Math.abs(time - event.time()) > USUAL_SKEW) {
+      append(new SpanPoint(span, PointKind.EVENT, time, event), points);
+      if (points.getLast().wasMoved()) {
         movedEvents.add(span.id());
       }
-      append(new SpanPoint(span, PointKind.EVENT, time, event), points);
     }
     append(new SpanPoint(span, PointKind.END, span.end(), null), points);
     ends.put(span.id(), points.getLast());

@@ -101,19 +101,16 @@ final class SpanDoubts {
 
   private void doubtStepBack(ProcessTimeline timeline) {
     for (SpanPoint point : timeline.points()) {
-      for (SpanPoint cause : point.certainlyAfter) {
-        if (cause.process().equals(point.process())
-            && cause.time - point.time > SpanConstraints.USUAL_SKEW) {
-          doubts.add(
-              DoubtKind.ODD_TIMES,
-              "%s: \"%s\" is dated %d ms before \"%s\", which it follows. If that clock was set back, the order of its events is wrong"
-                  .formatted(
-                      timeline.process(),
-                      point.label(),
-                      (cause.time - point.time) / NANOS_PER_MILLI,
-                      cause.label()));
-          return;
-        }
+      if (point.laterCause().orElse(null) instanceof SpanPoint cause) {
+        doubts.add(
+            DoubtKind.ODD_TIMES,
+            "%s: \"%s\" is dated %d ms before \"%s\", which it follows. If that clock was set back, the order of its events is wrong"
+                .formatted(
+                    timeline.process(),
+                    point.label(),
+                    (cause.time - point.time) / NANOS_PER_MILLI,
+                    cause.label()));
+        return;
       }
     }
   }

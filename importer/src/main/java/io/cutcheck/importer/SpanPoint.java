@@ -3,6 +3,8 @@ package io.cutcheck.importer;
 import io.cutcheck.importer.OtlpSpan.SpanEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A span's start, one of its span events, or its end. Each becomes one event of the run. */
 final class SpanPoint {
@@ -43,6 +45,26 @@ final class SpanPoint {
 
   String process() {
     return span.process();
+  }
+
+  List<SpanPoint> remoteCauses() {
+    return Stream.concat(certainlyAfter.stream(), Stream.ofNullable(probableResponse))
+        .filter(cause -> !cause.process().equals(process()))
+        .toList();
+  }
+
+  /** A cause that its own process dates much later, as when the clock was set back. */
+  Optional<SpanPoint> laterCause() {
+    return certainlyAfter.stream()
+        .filter(
+            cause ->
+                cause.process().equals(process()) && cause.time - time > SpanConstraints.USUAL_SKEW)
+        .findFirst();
+  }
+
+  /** Whether it is a span event that was dated well outside its span. */
+  boolean wasMoved() {
+    return event != null && Math.abs(time - event.time()) > SpanConstraints.USUAL_SKEW;
   }
 
   String label() {

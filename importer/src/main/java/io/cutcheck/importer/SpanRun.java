@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Turns spans into a run: a span's start, its span events and its end are its process's events. */
@@ -28,7 +30,11 @@ final class SpanRun {
   }
 
   static RunBuilder of(
-      Collection<OtlpSpan> exported, TimestampUnit unit, ImportDoubts doubts, List<String> notes) {
+      Collection<OtlpSpan> exported,
+      TimestampUnit unit,
+      Set<DoubtKind> accepted,
+      ImportDoubts doubts,
+      List<String> notes) {
     notes.add(ASSUMED_ORDER);
     Map<String, OtlpSpan> spans =
         SpanSet.withDistinctIds(ServiceInstances.separate(exported, notes));
@@ -40,16 +46,20 @@ final class SpanRun {
     RunBuilder run = new RunBuilder(doubts);
     SpanRun writer = new SpanRun(new AttributeVariables(spans.values(), doubts, notes), unit);
     List<String> names = spans.values().stream().map(OtlpSpan::name).distinct().sorted().toList();
+    UnprovenChanges unproven = new UnprovenChanges(timelines);
     for (ProcessTimeline timeline : timelines) {
       ImportedLog log = run.process(timeline.process());
       names.forEach(name -> log.init().set("open." + name, 0L));
       writer.addEvents(timeline, log);
+      unproven.add(
+          timeline.points(),
+          timeline.firstUnproven(accepted),
+          timeline.points().stream().map(writer.variablesIn(timeline)).toList());
     }
+    unproven.storeIn(run.process(timelines.getFirst().process()).init());
     writer.events.forEach(
         (point, event) ->
-            Stream.concat(point.certainlyAfter.stream(), Stream.ofNullable(point.probableResponse))
-                .filter(cause -> !cause.process().equals(point.process()))
-                .forEach(cause -> run.link(writer.events.get(cause), event)));
+            point.remoteCauses().forEach(cause -> run.link(writer.events.get(cause), event)));
     long tick = timelines.stream().mapToLong(ProcessTimeline::coarsestTick).max().orElseThrow();
     notes.add(
         "ts is in %s since 1970, and so is a skew%s"
@@ -81,22 +91,44 @@ final class SpanRun {
         event.line().withObjectProperty("meta").put("order", "guessed");
       }
       event.line().withObjectProperty("meta").put("span", span.id());
-      String open = "open." + span.name();
-      Map<String, Long> steps = new LinkedHashMap<>();
-      switch (point.kind) {
-        case START -> {
-          attributes.set(event, span.attributes(), stale.at(point));
-          steps.put("open_spans", 1L);
-          steps.put(open, 1L);
-        }
-        case EVENT -> attributes.set(event, point.event.attributes(), stale.at(point));
-        case END -> {
-          steps.put("open_spans", -1L);
-          steps.put(open, -1L);
-          steps.put("errors", span.failed() ? 1L : 0L);
-        }
+      if (point.kind != SpanPoint.PointKind.END) {
+        attributes.set(
+            event,
+            point.event == null ? span.attributes() : point.event.attributes(),
+            stale.at(point));
       }
-      steps.forEach((name, step) -> event.set(name, counters.merge(name, step, Long::sum)));
+      stepsOf(point)
+          .forEach((name, step) -> event.set(name, counters.merge(name, step, Long::sum)));
     }
+  }
+
+  /** What the point adds to each counter. */
+  private static Map<String, Long> stepsOf(SpanPoint point) {
+    Map<String, Long> steps = new LinkedHashMap<>();
+    if (point.kind != SpanPoint.PointKind.EVENT) {
+      long step = point.kind == SpanPoint.PointKind.START ? 1 : -1;
+      steps.put("open_spans", step);
+      steps.put("open." + point.span.name(), step);
+    }
+    if (point.kind == SpanPoint.PointKind.END) {
+      steps.put("errors", point.span.failed() ? 1L : 0L);
+    }
+    return steps;
+  }
+
+  /** The variables that a point may change. Points that are alike share one list. */
+  private Function<SpanPoint, List<String>> variablesIn(ProcessTimeline timeline) {
+    StaleAttributes keys = new StaleAttributes(timeline);
+    Map<List<Object>, List<String>> known = new HashMap<>();
+    return point -> {
+      Map<String, Long> steps = stepsOf(point);
+      return known.computeIfAbsent(
+          List.of(point.label(), steps),
+          _ ->
+              Stream.concat(
+                      steps.keySet().stream().filter(name -> steps.get(name) != 0),
+                      keys.usualKeysOf(point).stream().map(attributes::variableOf))
+                  .toList());
+    };
   }
 }

@@ -21,10 +21,15 @@ final class StaleAttributes {
     }
   }
 
+  /** Those that the point sets or, in some order, resets. */
+  Set<String> usualKeysOf(SpanPoint point) {
+    return keysByLabel.get(point.label());
+  }
+
   /** Takes the points in their order. */
   List<String> at(SpanPoint point) {
     Set<String> own = keysOf(point);
-    Set<String> usual = keysByLabel.get(point.label());
+    Set<String> usual = usualKeysOf(point);
     List<String> stale =
         withValue.stream().filter(key -> usual.contains(key) && !own.contains(key)).toList();
     stale.forEach(withValue::remove);

@@ -213,6 +213,15 @@ class ShiVizFilesTest {
   }
 
   @Test
+  void executionsStayApartThoughEachHasHostsOfItsOwn() throws Exception {
+    String a = "=== one ===\n@1 {'@1':1}\nwait\n=== two ===\n@2 {'@2':1}\ndone\n".replace('@', 'p');
+    String b = a.replace('p', 'q');
+
+    assertThat(labels(read(a, b))).containsExactly("wait wait", "done done");
+    assertThatThrownBy(() -> read(a, b.replace("two", "2"))).hasMessageContaining("--delimiter ''");
+  }
+
+  @Test
   void zeroBytesStandWhereEventsWereLost() throws Exception {
     for (String end : List.of("\0".repeat(16), "b {'b':1}\n" + "\0".repeat(16))) {
       assertThat(trace(read(A + end)).sealed()).isFalse();

@@ -38,7 +38,7 @@ final class IncludingFiles {
     return expect.isMetBy(Status.AVOIDABLE) && !expect.isMetBy(Status.HELD)
         || question.query().modality() == Modality.POSSIBLY
             && expect.isMetBy(Status.HELD)
-            && !expect.isMetBy(Status.NEVER_HELD)
+            && !SingleState.decides(question.query().predicate())
         || question
             .query()
             .predicate()

@@ -86,6 +86,7 @@ class IncludesTest {
           query = 'definitely not linearizable(write(1, 1, e) for e in events)'
           query = 'definitely ended';expect = 'avoidable'
           query = 'possibly ended';expect = 'held'
+          query = 'possibly all(p.waiting for p in procs)';expect = 'sometimes'
           """)
   void aSkewThatMayBeMeantForAnIncludedQuestionIsRefused(String question) throws Exception {
     write("lib/timed.toml", "[timed];" + question);
@@ -105,6 +106,14 @@ class IncludesTest {
         .containsExactly("10");
     write("lib/timed.toml", "skew = 10;[timed];" + question);
     assertThat(bounds(read("skew = 10;" + include, Map.of()))).containsExactly("10");
+  }
+
+  @Test
+  void noSkewBearsOnWhetherOneProcessIsEverInAState() throws Exception {
+    write(
+        "lib/seen.toml", "[seen];query = 'possibly any(p.x for p in procs)';expect = 'sometimes'");
+    assertThat(bounds(read("skew = 10;include = ['lib/seen.toml']", Map.of())))
+        .containsExactly("inf");
   }
 
   @Test

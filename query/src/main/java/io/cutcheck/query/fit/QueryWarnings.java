@@ -298,7 +298,9 @@ final class QueryWarnings {
           case Expr.IntegerLiteral integer -> Long.toString(integer.value());
           default -> null;
         };
-    if (literal != null && !strings.hasKey(trace.maps().get(map), literal)) {
+    if (literal != null
+        && !optional.contains(literal)
+        && !strings.hasKey(trace.maps().get(map), literal)) {
       found.add(Json.quote(map) + " never has the key " + Json.quote(literal) + " in this run");
     }
   }
