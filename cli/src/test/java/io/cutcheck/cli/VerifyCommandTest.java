@@ -471,6 +471,19 @@ class VerifyCommandTest {
     assertThat(verify(run, report, suite, "--strict").exit()).isZero();
     String edited = report.replaceFirst("(\"verdicts\".*)\"warnings\"", "$1\"other\"");
     assertThat(verify(run, edited, suite).out()).contains("REFUSED: it lacks a warning");
+    assertThat(verify(run, ofAnOlderEngine(report), suite, "--strict").exit()).isZero();
+    assertThat(verify(run, ofAnOlderEngine(edited), suite, "--strict").exit()).isEqualTo(3);
+    assertThat(verify(run, ofAnOlderEngine(edited), suite).out()).contains("typo");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"at_most, 0", "at_least, 2"})
+  void aMeasuredPeakHasNoBounds(String key, int bound) throws IOException {
+    Path run = runOfOneEvent();
+    String report =
+        cutcheck("check", run, "--query", "highest sum(p.x for p in procs)", "--json").out();
+    String edited = report.replaceFirst("\"measured\"", "$0,\"%s\":%d".formatted(key, bound));
+    assertThat(verify(run, edited).exit()).isOne();
   }
 
   @Test

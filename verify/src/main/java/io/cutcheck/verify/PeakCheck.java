@@ -28,9 +28,12 @@ record PeakCheck(Verifier verifier, Question peak) {
   }
 
   Finding of(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {
-    return verdict.outcome() instanceof Outcome.Measured it
-        ? measured(it, proof, hints)
-        : bounds(verdict);
+    if (verdict.outcome() instanceof Outcome.Measured it) {
+      return hasBounds(verdict)
+          ? Finding.refused("it is measured, but has the bounds of an incomplete peak")
+          : measured(it, proof, hints);
+    }
+    return bounds(verdict);
   }
 
   /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */

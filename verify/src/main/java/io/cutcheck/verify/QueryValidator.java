@@ -74,12 +74,17 @@ final class QueryValidator {
       return fit.error().map(error -> excuse(error).orElse(invalid(error)));
     }
     // Which warnings are due depends on the engine, and on what the suite declares unset.
-    return isOfThisEngine
-            && asked.isPresent()
-            && verdict.warnings().isEmpty()
-            && !fit.warnings().isEmpty()
-        ? refusal("it lacks a warning that its query earns on this run")
+    return asked.isPresent() && verdict.warnings().isEmpty() && !fit.warnings().isEmpty()
+        ? Optional.of(
+            lacking("a warning that its query earns on this run: " + fit.warnings().getFirst()))
         : Optional.empty();
+  }
+
+  /** Another engine may not have known the warning, but anyone can edit the engine's name. */
+  Finding lacking(String warning) {
+    return isOfThisEngine
+        ? Finding.refused("it lacks " + warning)
+        : Finding.inPart("it is of another engine, and lacks " + warning);
   }
 
   /**

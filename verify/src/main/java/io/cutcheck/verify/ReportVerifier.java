@@ -166,16 +166,14 @@ public record ReportVerifier(
       findings.accept(
           REPORT, Finding.refused("\"sealed\" is " + trace.sealed() + " of these logs"));
     }
-    if (isOfThisEngine && report.isFinal() && report.warnings().isEmpty() && !trace.sealed()) {
-      findings.accept(REPORT, Finding.refused("it lacks the warning that the run is not sealed"));
-    }
-    if (isOfThisEngine
-        && report.isFinal()
-        && !report.warnings().containsAll(StoredDoubts.of(trace))) {
-      findings.accept(REPORT, Finding.refused("it lacks a doubt that is stored with the run"));
-    }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
     var validator = new QueryValidator(trace, verifier, suite, isOfThisEngine);
+    if (report.isFinal() && report.warnings().isEmpty() && !trace.sealed()) {
+      findings.accept(REPORT, validator.lacking("the warning that the run is not sealed"));
+    }
+    if (report.isFinal() && !report.warnings().containsAll(StoredDoubts.of(trace))) {
+      findings.accept(REPORT, validator.lacking("a doubt that is stored with the run"));
+    }
     Function<Verdict, Finding> checker = it -> verifier.verify(it, report.proofs(), unsetOf(it));
     Optional<SecondOpinion> second = engine.map(it -> new SecondOpinion(it.apply(trace), checker));
     Set<String> answered = new HashSet<>();
