@@ -18,7 +18,7 @@ Both suites declare the map through its parameter. Such a map may be missing onl
 
 A new question asks that whatever is waited for has a holder at some time, which fails when the two maps name locks differently. Transactions and locks are now different kinds of node, so they may share names: the simulator showed false alarms where both are numbers. The suites say that they are for exclusive locks, and the cookbook has a recipe for shared ones.
 
-A single run that logs its waits in no map at all still looks quiet. `somebody_waits_for_a_lock` fails a batch of those.
+A run that logs its waits in no map at all was [a bug of its own](deadlock-suite-passes-unlogged-waits.md).
 
 ## Test
 

@@ -69,6 +69,9 @@ class CookbookTest {
       log_matching         | n3 | "log_term":{"1":1,"2":2},"log_hash":{"1":101 | "log_hash":{"1":666
       state_machine_safety | n3 | "applied":0,"state_hash":0 | "applied":1,"state_hash":66 | "set":{"term":2, | "set":{"applied":0,"state_hash":0,"term":2,
       atomicity            | bank-a | {"t2":"aborted"} | {"t1":null,"t2":"aborted"} | bank-b | "t2":"aborted" | "t1":"aborted","t2":"aborted"
+      state_machine_safety | n1 | "commit":1,"applied":1,"state_hash":71 | "log_term":{"1":0},"log_hash":{"1":666},"applied":1,"state_hash":66 | n2 | "commit":2,"applied":1,"state_hash":71 | "commit":2
+      acknowledged_but_lost | bank-a | "set":{"txn":{"t2":"aborted"} | "label":"forget","set":{"balance":100,"txn":{"t1":null,"t2":"aborted"}
+      acknowledged_but_lost | bank-b | "label":"ignore duplicate" | "label":"forget","set":{"txn":{"t1":null}} | "t2":"aborted" | "t1":"aborted","t2":"aborted"
       stale_read           | writer | "recv":["written1"] | "label":"gave up" | backup | "version":1 | "version":0
       bank_total           | bank-b | "t2":"aborted"} | "t2":"committed"},"amount":{"t2":5},"balance":135
       commit_without_votes | bank-b | "kind":"yes","txn":"t1" | "kind":"no","txn":"t1" | bank-a | "send":[{"id":"yes1a" | "send":[{"id":"again","to":"coordinator","data":{"kind":"yes","txn":"t1"}},{"id":"yes1a" | coordinator | ["yes1a", | ["again","yes1a",

@@ -59,6 +59,7 @@ final class LockSimulator {
   }
 
   List<Truth> play() {
+    simulation.init(serverOf(1), "waits", fields());
     for (int txn = 1 + simulation.below(TRANSACTIONS); txn > 0; txn--) {
       List<Integer> locks = simulation.someOf(List.of(1, 2, 3));
       wanted.put(
@@ -92,7 +93,7 @@ final class LockSimulator {
     truths.add(Truth.of(deadlock, "deadlock"));
     truths.add(Truth.of(phantom, "phantom_victim"));
     truths.add(Truth.of(now.hasCycle(), "deadlock_is_left"));
-    truths.add(Truth.of(false, "*_waits_*"));
+    truths.add(Truth.of(false, "*_waits_*", "detector_sees_a_wait", "*_holders_are_exclusive"));
     truths.add(
         Truth.of(
             bug == LockingBug.ABORTS_UNDER_ANOTHER_NAME && !aborts.isEmpty(),

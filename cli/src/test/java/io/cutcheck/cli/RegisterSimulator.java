@@ -69,6 +69,9 @@ final class RegisterSimulator {
     List<Truth> truths = new ArrayList<>();
     truths.add(Truth.of(always, "register_in_some_schedule"));
     truths.add(Truth.of(false, "register_log_*"));
+    if (bug == StoreBug.NONE) {
+      truths.add(Truth.of(false, "register_clients_are_ordered"));
+    }
     boolean thisTime = isBroken((one, other) -> one.time < other.time);
     if (thisTime || bug == StoreBug.NONE) {
       truths.add(Truth.of(thisTime, "register_in_every_schedule"));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +99,38 @@ class SharedSuitesTest {
 
     assertThat(refused.exit()).isEqualTo(2);
     assertThat(refused.out()).contains("these messages have \"other\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | {"set":{"holder":{"x":"t1","y":"t2"},"t1_wants":"y","t2_wants":"x"}}
+          0 | {"init":{"waits":{}}} {"set":{"holder":{"x":"t1"}}}
+          0 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":""}}} {"set":{"holder":{"x":""}}}
+          0 | {"set":{"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":2},"waits":{"2":0}}}
+          0 | {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}}
+          1 | {"set":{"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
+          """)
+  void theDeadlockSuitesPassOnlyWhatTheyCanSee(int exit, String lines, @TempDir Path run)
+      throws IOException {
+    Files.writeString(run.resolve("locks.jsonl"), lines.replace(' ', '\n'));
+    for (String suite : List.of("deadlock.toml", "deadlock-detector.toml")) {
+      Ran checked = cutcheck("check", run, "--suite", SUITES.resolve(suite));
+      assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+      assertThat(checked.out()).doesNotContain("WARN");
+    }
+  }
+
+  @Test
+  void clientsThatNothingOrdersDoNotPass() {
+    Path run = SUITES.resolve("fixtures/register-clients-alone");
+    String suite = "--suite=" + SUITES.resolve("register.toml");
+    assertThat(cutcheck("check", run, suite, "--only=*_ordered").exit()).isOne();
+    assertThat(cutcheck("check", run, suite, "--only=*_ordered", "--skew=10", "--strict").exit())
+        .isZero();
+    assertThat(cutcheck("check", run, suite, "--only=*_some_schedule", "--skew=10").exit()).isOne();
   }
 
   @Test
