@@ -149,7 +149,8 @@ final class RetryingSender implements AutoCloseable {
         failure =
             new ClusterException(status, server.url() + ": " + ClusterClient.detail(response));
         if (pauseMillis > 0) {
-          pauseMillis = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
+          pauseMillis =
+              Math.min(1000 * secondsToWait(response), Math.max(1000, patience.toMillis()));
         }
       } catch (IOException e) {
         server.failed();
@@ -175,6 +176,16 @@ final class RetryingSender implements AutoCloseable {
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));
     }
+  }
+
+  /** A proxy may send a date instead, which is by another clock than ours. */
+  private static long secondsToWait(HttpResponse<?> response) {
+    return response
+        .headers()
+        .firstValue("Retry-After")
+        .filter(it -> it.matches("\\d{1,9}"))
+        .map(Long::valueOf)
+        .orElse(1L);
   }
 
   private static Duration waitOf(String path) {

@@ -102,6 +102,25 @@ class RetryingSenderTest {
   }
 
   @Test
+  void aDateInRetryAfterIsAPauseLikeAnyOther() throws Exception {
+    URI server = answering(200);
+    var attempts = new AtomicInteger();
+    servers
+        .getFirst()
+        .createContext(
+            "/dated",
+            call -> {
+              call.getResponseHeaders().add("Retry-After", "Wed, 21 Oct 2015 07:28:00 GMT");
+              call.sendResponseHeaders(attempts.incrementAndGet() == 1 ? 503 : 204, -1);
+              call.close();
+            });
+
+    try (var sender = new RetryingSender(List.of(server), null, null, PATIENT)) {
+      assertThat(sender.send("PUT", "/dated", ofString("")).statusCode()).isEqualTo(204);
+    }
+  }
+
+  @Test
   void aRefusalIsNotRepeated() throws Exception {
     try (var sender = new RetryingSender(List.of(answering(422, 201)), null, null, PATIENT)) {
       assertThat(sender.send("PUT", "/path", ofString("")).statusCode()).isEqualTo(422);
