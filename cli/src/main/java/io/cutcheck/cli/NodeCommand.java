@@ -244,6 +244,13 @@ final class NodeCommand implements Callable<Integer> {
       // they break the node on purpose. Set them only in fault tests. See journal/faults.md.
       Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
       Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
+      // RocksDB gets its paths in the JVM's modified UTF-8, which spells these otherwise.
+      if (!data.toAbsolutePath().toString().codePoints().allMatch(Character::isBmpCodePoint)) {
+        throw new IllegalArgumentException(
+            "the catalog's database can't open a path with a character beyond U+FFFF, such as an"
+                + " emoji: give --data another folder, or a link to "
+                + data.toAbsolutePath());
+      }
       CoordinationOptions place = coordination.resolve(data, port);
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
         NameRule.require(place.id());
