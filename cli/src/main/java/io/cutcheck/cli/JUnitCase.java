@@ -42,7 +42,10 @@ record JUnitCase(
   }
 
   JUnitCase withOtherReasons() {
-    Fingerprint other = print == null ? null : print.withOtherReasons();
+    return failingAs(print == null ? null : print.withOtherReasons());
+  }
+
+  JUnitCase failingAs(Fingerprint other) {
     return new JUnitCase(run, name, millis, code, message, text, other, ifExcused, excuse);
   }
 

@@ -1,11 +1,16 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps a JUnit file readable and within the 30 MB that GitLab takes, whatever the number of runs.
@@ -25,6 +30,7 @@ final class JUnitCases {
   private static final class Group {
     private final JUnitCase first;
     private final List<String> names = new ArrayList<>();
+    private final Set<Fingerprint> prints = new LinkedHashSet<>();
     private int runs;
     private long millis;
 
@@ -34,24 +40,28 @@ final class JUnitCases {
 
     void add(JUnitCase one) {
       runs++;
+      Optional.ofNullable(one.print()).ifPresent(prints::add);
       millis += one.millis();
       if (names.size() < MOST_NAMES) {
         names.add(one.run());
       }
     }
 
-    JUnitCase asCase(String title) {
+    /** It is excused only if all of its failures are. */
+    JUnitCase asCase(String title, Predicate<Fingerprint> isExcused) {
+      Fingerprint print =
+          prints.stream().filter(isExcused.negate()).findFirst().orElse(first.print());
       String count = TextFormat.count(runs, "run");
       String text =
           first.code() == ExitCode.OK
               ? "as expected in " + count
               : "in %s more: %s%s"
                   .formatted(count, String.join(", ", names), runs > names.size() ? ", ..." : "");
-      return first.standingFor(
-          ALL_RUNS,
-          title,
-          millis,
-          first.print() == null ? List.of(text) : List.of(first.print().key(), text));
+      List<String> lines =
+          print == null
+              ? List.of(text)
+              : List.of((prints.size() > 1 ? print.withOtherReasons() : print).key(), text);
+      return first.failingAs(print).standingFor(ALL_RUNS, title, millis, lines);
     }
   }
 
@@ -73,9 +83,9 @@ final class JUnitCases {
     if ((listsPasses || one.code() != ExitCode.OK && ofItsKind <= MOST_OF_A_KIND)
         && bytes < MOST_BYTES) {
       bytes += one.bytes();
-      listed.add(one);
+      listed.add(found);
     } else {
-      groups.computeIfAbsent(kind(one), _ -> new Group(one)).add(one);
+      groups.computeIfAbsent(kind(one), _ -> new Group(found)).add(found);
     }
   }
 
@@ -84,7 +94,7 @@ final class JUnitCases {
   }
 
   /** No two have the same run and name. */
-  List<JUnitCase> all() {
+  List<JUnitCase> all(Predicate<Fingerprint> isExcused) {
     var all = new ArrayList<>(listed);
     var titles = new HashMap<String, Integer>();
     for (Group group : groups.values()) {
@@ -93,7 +103,8 @@ final class JUnitCases {
           group.asCase(
               group.first.code() == ExitCode.OK
                   ? name
-                  : "%s (further runs, %d)".formatted(name, titles.merge(name, 1, Integer::sum))));
+                  : "%s (further runs, %d)".formatted(name, titles.merge(name, 1, Integer::sum)),
+              isExcused));
     }
     return all;
   }

@@ -124,7 +124,7 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
 
   @Override
   public void end(ExitCode code) throws IOException {
-    var all = new ArrayList<>(cases.all());
+    var all = new ArrayList<>(cases.all(print -> gate != null && gate.excuse(print).isPresent()));
     for (Coverage.Count count : coverage) {
       // The gate knows the whole batch, whose other runs may have reached it.
       boolean missed =

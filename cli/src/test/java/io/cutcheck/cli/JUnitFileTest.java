@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,11 +59,13 @@ class JUnitFileTest {
       }
     }
     var file = new StringWriter();
-    JUnitXmlWriter.write(cases.all(), file);
+    JUnitXmlWriter.write(cases.all(_ -> false), file);
 
     assertThat(file.getBuffer().length()).isLessThan(30_000_000);
-    assertThat(cases.all()).extracting(it -> it.run() + " " + it.name()).doesNotHaveDuplicates();
-    assertThat(cases.all().stream().mapToLong(JUnitCase::millis).sum())
+    assertThat(cases.all(_ -> false))
+        .extracting(it -> it.run() + " " + it.name())
+        .doesNotHaveDuplicates();
+    assertThat(cases.all(_ -> false).stream().mapToLong(JUnitCase::millis).sum())
         .as("each verdict is counted once")
         .isEqualTo(20_000 * 49);
   }
@@ -86,5 +89,22 @@ class JUnitFileTest {
     Path run = Files.createDirectories(folder.resolve(name));
     Files.writeString(run.resolve("a.jsonl"), "{\"set\":{\"x\":" + value + "}}\n{\"end\":1}\n");
     return run;
+  }
+
+  @Test
+  void failuresBeyondAllKindsAreExcusedByTheirOwnFingerprints() {
+    var cases = new JUnitCases(5000);
+    var known = new HashSet<Fingerprint>();
+    for (int run = 0; run < 5000; run++) {
+      var print = new Fingerprint("q", "reason " + run);
+      known.add(print);
+      cases.add(
+          new JUnitCase(
+              "r" + run, "q", 0, ExitCode.UNEXPECTED, "", List.of(), print, ExitCode.OK, null));
+    }
+    assertThat(cases.all(known::contains)).allMatch(it -> known.contains(it.print()));
+
+    known.remove(new Fingerprint("q", "reason 4900"));
+    assertThat(cases.all(known::contains)).filteredOn(it -> !known.contains(it.print())).hasSize(1);
   }
 }
