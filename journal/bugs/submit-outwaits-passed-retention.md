@@ -14,7 +14,7 @@ Reports were fetched only a little ahead of the run that was waited for.
 
 ## Fix
 
-While its reader is held up, `ReportFetcher` fetches the reports that have ended every 5 s, and keeps them in a temporary file. With `--proofs` it does not, since each proof is computed on request, so there the bug stays.
+While its reader is held up, `ReportFetcher` fetches the reports that have ended every 5 s, and keeps them in a temporary file. With `--proofs` it fetches each one's proofs then.
 
 ## Test
 
@@ -22,4 +22,4 @@ While its reader is held up, `ReportFetcher` fetches the reports that have ended
 
 ## Cost
 
-A temporary file with those reports, and a call every 5 s while `submit` waits.
+A temporary file with those reports, and a call every 5 s while `submit` waits. If proofs take longer to compute than runs are kept, `submit` still exits with 4.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.query.RunResult;
 import java.io.IOException;
@@ -54,7 +55,7 @@ final class ReportFetcher implements AutoCloseable {
     this.wanted = wanted;
     this.runs = runs;
     runsACall = wanted.proofs ? 1 : Math.clamp(runs.size() / CALLS_AHEAD, 1, RUNS_A_CALL);
-    if (wanted.await && !wanted.proofs) {
+    if (wanted.await) {
       readers.submit(this::spoolWhileHeldUp);
     }
   }
@@ -67,14 +68,14 @@ final class ReportFetcher implements AutoCloseable {
     while (true) {
       int before = handedOut.get();
       Thread.sleep(HELD_UP_AFTER);
-      if (handedOut.get() - before < RUNS_A_CALL) {
+      if (handedOut.get() - before < (wanted.proofs ? 1 : RUNS_A_CALL)) {
         spoolEnded(runs.subList(handedOut.get(), runs.size()));
       }
     }
   }
 
   /** It stops at the first call's worth of which none has ended. */
-  private void spoolEnded(List<Delivery> rest) throws IOException {
+  private void spoolEnded(List<Delivery> rest) throws IOException, InterruptedException {
     List<Delivery> open =
         rest.stream()
             .filter(run -> !storedName(run).isEmpty() && !spool.has(storedName(run)))
@@ -84,10 +85,30 @@ final class ReportFetcher implements AutoCloseable {
       if (ended.isEmpty()) {
         return;
       }
-      for (var report : ended.entrySet()) {
-        spool.put(report.getKey(), report.getValue());
+      for (Delivery run : some) {
+        if (ended.get(storedName(run)) instanceof ObjectNode report) {
+          spool(run, report);
+        }
       }
     }
+  }
+
+  private void spool(Delivery run, ObjectNode report) throws IOException, InterruptedException {
+    String name = storedName(run);
+    try {
+      spool.put(
+          name,
+          wanted.proofs ? cluster.awaitReport(name, hashOf(run), wanted.suite, true) : report);
+    } catch (ClusterException e) {
+      if (!e.isRefusal()) {
+        throw e;
+      }
+      // One run that has gone must not cost the others. Its own call tells of it.
+    }
+  }
+
+  private static String hashOf(Delivery stored) {
+    return ((UploadResult.Stored) stored.upload().resultNow().result()).sha256();
   }
 
   /** The result of the next run. It is cancelled if the run was never sent. */
@@ -138,8 +159,7 @@ final class ReportFetcher implements AutoCloseable {
     var hashes = new LinkedHashMap<String, String>();
     for (Delivery run : some) {
       if (!storedName(run).isEmpty()) {
-        hashes.put(
-            storedName(run), ((UploadResult.Stored) run.upload().resultNow().result()).sha256());
+        hashes.put(storedName(run), hashOf(run));
       }
     }
     try {

@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Against a plain HTTP server, on which the last run is gone once it has been read early. */
 class ReportFetcherTest {
@@ -29,8 +30,10 @@ class ReportFetcherTest {
   private final CountDownLatch readEarly = new CountDownLatch(2);
   private String report;
 
-  @Test
-  void aRunThatExpiresWhileItsReaderIsHeldUpKeepsItsReport(@TempDir Path logs) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatExpiresWhileItsReaderIsHeldUpKeepsItsReport(boolean proofs, @TempDir Path logs)
+      throws Exception {
     Files.writeString(logs.resolve("a.jsonl"), "{}\n{\"end\":1}\n");
     report = Ran.cutcheck("check", logs, "--query", "possibly false", "--json").out();
     List<Delivery> runs =
@@ -46,7 +49,7 @@ class ReportFetcherTest {
             new ClusterClient(
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())));
         var reports =
-            new ReportFetcher(cluster, new ReportFetcher.Wanted("s", true, false), runs)) {
+            new ReportFetcher(cluster, new ReportFetcher.Wanted("s", true, proofs), runs)) {
       assertThat(readEarly.await(2, TimeUnit.MINUTES)).isTrue();
 
       for (int at = 0; at < RUNS; at++) {
@@ -63,7 +66,8 @@ class ReportFetcherTest {
       boolean isBulk = path.endsWith("/reports");
       String bulk = "{\"reports\": [{\"run\": \"%s\", \"report\": %s}]}".formatted(LAST, report);
       byte[] body = (isBulk ? bulk : report).getBytes(UTF_8);
-      call.sendResponseHeaders(path.contains(LAST) ? 404 : 200, body.length);
+      call.sendResponseHeaders(
+          path.contains(LAST) && readEarly.getCount() == 0 ? 404 : 200, body.length);
       call.getResponseBody().write(body);
       // The second read shows that the first has been kept.
       if (isBulk) {
