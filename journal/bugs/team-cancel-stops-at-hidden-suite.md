@@ -10,15 +10,15 @@ The batch had also been asked an older suite outside the team's prefixes. The co
 
 ## Cause
 
-Inferred, not confirmed: the command goes through the batch's suites in order, and ends at `(hidden)`.
+The command went through the batch's suites in order, and ended at the 403 for `(hidden)`.
 
 ## Fix
 
-Open. None has been tried. The command says to give `--suite`.
+It says that it leaves such a suite alone, and goes on. So does `cancel RUN`.
 
 ## Test
 
-None in the repository yet.
+`NamedTokensTest.noRouteNamesOrChangesWhatOthersHaveAddedToATeamsRunAndBatch`.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.view.issues.Issue;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Parameters;
       "Submitting the same suite again resumes its check."
     })
 final class CancelCommand extends ClientCommand {
+  private static final String LEFT_ALONE =
+      ": left alone a suite that is outside this token's prefixes";
+
   @Parameters(paramLabel = "RUN", description = "A stored run's name.")
   private List<String> runs = List.of();
 
@@ -49,8 +53,12 @@ final class CancelCommand extends ClientCommand {
     }
     if (batch != null) {
       for (String name : suite == null ? cluster.suitesOf(batch) : List.of(suite)) {
-        cluster.cancelBatchCheck(batch, name);
-        out.println(batch + ": stopped checking against " + name);
+        if (suite == null && Issue.HIDDEN.equals(name)) {
+          out.println(batch + LEFT_ALONE);
+        } else {
+          cluster.cancelBatchCheck(batch, name);
+          out.println(batch + ": stopped checking against " + name);
+        }
       }
     }
     for (String run : runs) {
@@ -74,8 +82,12 @@ final class CancelCommand extends ClientCommand {
       queries = about.path("running_queries").valueStream().map(JsonNode::asText).toList();
     }
     for (String name : suites) {
-      cluster.cancelCheck(run, name);
-      out.println(run + ": stopped checking against " + name);
+      if (suite == null && Issue.HIDDEN.equals(name)) {
+        out.println(run + LEFT_ALONE);
+      } else {
+        cluster.cancelCheck(run, name);
+        out.println(run + ": stopped checking against " + name);
+      }
     }
     for (String id : queries) {
       cluster.cancelQuery(run, id);
