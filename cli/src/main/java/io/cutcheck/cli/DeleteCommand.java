@@ -50,7 +50,7 @@ final class DeleteCommand {
           .formatted(
               TextFormat.count(done.path("deleted").asInt(), "run"),
               done.path("in_other_batches").asInt(),
-              done.path("pinned").size());
+              done.path("pinned").size() + done.path("more_pinned").asInt());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.lookup.CheckTarget;
 import io.cutcheck.cluster.catalog.lookup.ListVersions;
@@ -34,13 +35,17 @@ public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clo
   private void delete(HttpCall call) throws IOException, InterruptedException {
     Optional<OrderRow.Tally> tally =
         carryOut(call, OrderRow.Kind.DELETE, null).map(OrderRow::tally);
-    GateRoutes.reply(
-        call,
+    ObjectNode answer =
         HttpJson.MAPPER
             .createObjectNode()
             .put("deleted", tally.map(OrderRow.Tally::done).orElse(0))
             .put("in_other_batches", tally.map(OrderRow.Tally::left).orElse(0))
-            .putPOJO("pinned", tally.map(OrderRow.Tally::pinned).orElse(List.of())));
+            .putPOJO("pinned", tally.map(OrderRow.Tally::pinned).orElse(List.of()));
+    tally
+        .map(OrderRow.Tally::morePinned)
+        .filter(more -> more > 0)
+        .ifPresent(more -> answer.put("more_pinned", more));
+    GateRoutes.reply(call, answer);
   }
 
   private void check(HttpCall call) throws IOException, InterruptedException {

@@ -50,7 +50,7 @@ class OrdersTest {
     assertThat(client.problems()).isEmpty();
 
     assertThat(finished(order).tally())
-        .isEqualTo(new OrderRow.Tally(RUNS - 2, 1, 0, List.of("r200")));
+        .isEqualTo(new OrderRow.Tally(RUNS - 2, 1, 0, List.of("r200"), 0));
     assertThat(client.batch("b").orElseThrow().readable().counts())
         .isEqualTo(new BatchRow.Counts(0, 0, 0, 1));
     assertThat(client.problems()).isEmpty();

@@ -37,18 +37,20 @@ public record OrderRow(
    *     not delete them
    * @param overtaken left alone, since a later call has set their checks
    * @param pinned the first of those that stay, and keep a deleted batch in being
+   * @param morePinned how many of those are not listed
    */
-  public record Tally(int done, int left, int overtaken, List<String> pinned) {
-    static final Tally NONE = new Tally(0, 0, 0, List.of());
+  public record Tally(int done, int left, int overtaken, List<String> pinned, int morePinned) {
+    static final Tally NONE = new Tally(0, 0, 0, List.of(), 0);
     private static final int MOST_NAMES = 1000;
 
     Tally plus(int moreDone, int moreLeft, int moreOvertaken) {
-      return new Tally(done + moreDone, left + moreLeft, overtaken + moreOvertaken, pinned);
+      return new Tally(
+          done + moreDone, left + moreLeft, overtaken + moreOvertaken, pinned, morePinned);
     }
 
     Tally plusPinned(String run) {
       var names = Stream.concat(pinned.stream(), Stream.of(run)).limit(MOST_NAMES).toList();
-      return new Tally(done, left, overtaken, names);
+      return new Tally(done, left, overtaken, names, morePinned + pinned.size() + 1 - names.size());
     }
   }
 
