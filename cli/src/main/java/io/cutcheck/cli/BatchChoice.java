@@ -41,7 +41,8 @@ final class BatchChoice {
       unmatched.removeIf(glob -> glob.matches(batch.name()));
       if ((globs.isEmpty() || globs.stream().anyMatch(glob -> glob.matches(batch.name())))
           && (line == null || line.equals(batch.line()))
-          && (tags.isEmpty() || BatchVerdicts.find(cluster, batch.name(), null).hasRunWith(tags))) {
+          && (tags.isEmpty()
+              || BatchVerdicts.find(cluster, batch.name(), null).mayHaveRunWith(tags))) {
         chosen.add(batch);
       }
     }

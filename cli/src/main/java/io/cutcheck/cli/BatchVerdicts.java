@@ -68,13 +68,16 @@ record BatchVerdicts(
         (run, why) -> asked.forEach(it -> each.accept(VerdictRow.rejected(run, it, why))));
   }
 
-  /** Whether some run, expired or not, has all of these. */
-  boolean hasRunWith(Map<String, String> tags) throws IOException, InterruptedException {
+  /**
+   * Whether some run, expired or not, has all of these, or all were rejected, so that nobody knows.
+   */
+  boolean mayHaveRunWith(Map<String, String> tags) throws IOException, InterruptedException {
     String after = null;
     do {
       VerdictPage page = page(after);
-      if (page.runs().stream()
-          .anyMatch(run -> run.tags().entrySet().containsAll(tags.entrySet()))) {
+      if (after == null && page.runs().isEmpty() && page.rejections() > 0
+          || page.runs().stream()
+              .anyMatch(run -> run.tags().entrySet().containsAll(tags.entrySet()))) {
         return true;
       }
       after = page.next();

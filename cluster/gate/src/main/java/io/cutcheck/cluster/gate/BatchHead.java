@@ -4,7 +4,6 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -88,8 +87,8 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
       return BatchSize.shortfall(row, runs, Stream.of());
     }
     return suites
-        .map(suite -> NightTable.before(rows, suite, line, row.id()).limit(ReadRecords.MOST_NIGHTS))
-        .flatMap(nights -> BatchSize.shortfall(row, runs, nights).stream())
+        .map(suite -> BatchSize.usual(rows, suite, line, row.id()))
+        .flatMap(nights -> BatchSize.shortfall(row, runs, nights.stream()).stream())
         .findFirst();
   }
 

@@ -122,7 +122,10 @@ final class BatchJudge {
       List<NightComparison> others) {
     List<Night> nights = line.nights();
     Optional<Shortfall> shortfall =
-        BatchSize.shortfall(counted.row(), counted.failures().size(), nights.reversed().stream());
+        BatchSize.shortfall(
+            counted.row(),
+            counted.failures().size(),
+            Stream.concat(nights.reversed().stream(), line.otherSuites().stream()));
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));

@@ -1,9 +1,15 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.NightTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.view.digest.Shortfall;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -12,6 +18,31 @@ final class BatchSize {
   private static final int RECENT_NIGHTS = 7;
 
   private BatchSize() {}
+
+  /**
+   * The last whole nights of the suite or, if the line has none of it, of another that the batch
+   * was asked. A new suite does not make a short batch whole.
+   */
+  static List<Night> usual(Rows rows, String suite, String line, long batchId) {
+    List<Night> own = whole(rows, suite, line, batchId);
+    return !own.isEmpty()
+        ? own
+        : BatchTable.versions(rows, batchId)
+            .map(SuiteVersion::bareName)
+            .distinct()
+            .map(other -> whole(rows, other, line, batchId))
+            .filter(nights -> !nights.isEmpty())
+            .max(Comparator.comparingInt(nights -> nights.getFirst().runs()))
+            .orElse(own);
+  }
+
+  private static List<Night> whole(Rows rows, String suite, String line, long batchId) {
+    return NightTable.before(rows, suite, line, batchId)
+        .limit(ReadRecords.MOST_NIGHTS)
+        .filter(Night::whole)
+        .limit(RECENT_NIGHTS)
+        .toList();
+  }
 
   /** One that was deleted or stopped is never whole. */
   static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {

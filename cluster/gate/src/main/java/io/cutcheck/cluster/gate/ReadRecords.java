@@ -28,9 +28,19 @@ public record ReadRecords(String suite, String line, long batchId)
    * @param exists whether the suite has any version
    * @param nights the oldest first
    * @param gates those that the batch has been through
+   * @param otherSuites if none of those nights is whole, those that tell how large the batch should
+   *     be, the latest first
    */
   public record Records(
-      boolean exists, List<Night> nights, List<IssueRow> issues, List<GateRow> gates) {}
+      boolean exists,
+      List<Night> nights,
+      List<IssueRow> issues,
+      List<GateRow> gates,
+      List<Night> otherSuites) {
+    public Records {
+      otherSuites = otherSuites == null ? List.of() : otherSuites;
+    }
+  }
 
   @Override
   public Records read(Rows rows) {
@@ -46,6 +56,9 @@ public record ReadRecords(String suite, String line, long batchId)
         SuiteTable.VERSIONS.hasAny(rows, suite),
         nights.reversed(),
         IssueTable.of(rows, suite),
-        GateTable.of(rows, batchId, suite));
+        GateTable.of(rows, batchId, suite),
+        line == null || nights.stream().anyMatch(Night::whole)
+            ? List.of()
+            : BatchSize.usual(rows, suite, line, batchId));
   }
 }
