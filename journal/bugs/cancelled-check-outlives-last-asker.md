@@ -14,12 +14,12 @@ Deleting a batch drops its wish, and stops no job.
 
 ## Fix
 
-None. The contract says that only a cancellation makes a verdict `cancelled`, and checkers of clients' records hold that against the time of the call. Repeating the cancellation stops the job, as docs/http.md now says.
+When a batch goes, a check stops if nobody else wants it and another asker has cancelled it since that batch last asked. So it is still a cancellation that stops it, and none outlasts a later request.
 
 ## Test
 
-The model of `CommandHistoriesTest` has this behaviour.
+`SharedRunsTest.aCancellationTakesEffectWhenTheOtherBatchIsDeletedUnlessThatHasAskedSince`, and the model of `CommandHistoriesTest`.
 
 ## Cost
 
-The search keeps its cores until then.
+None.

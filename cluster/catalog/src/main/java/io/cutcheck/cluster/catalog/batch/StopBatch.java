@@ -12,7 +12,7 @@ public record StopBatch(Call call, String batch) implements Command<Boolean> {
   @Override
   public Boolean apply(Transaction tx) {
     BatchRow old = BatchTable.BATCHES.get(tx, batch).orElse(null);
-    if (old == null) {
+    if (old == null || old.deleted()) {
       return false;
     }
     BatchRow.Declaration said = old.declared();

@@ -117,11 +117,19 @@ public final class CheckTable {
     put(tx, run, check.wishes().anyWants() ? check : check.cancelled(new Setting<>(true, block)));
   }
 
-  /** For a run that outlives a batch. Its jobs go on, since only a cancellation stops one. */
+  /**
+   * For a run that outlives a batch. Its jobs go on, unless only this batch has kept another's
+   * cancellation from taking effect.
+   */
   public static void forget(Transaction tx, RunRow run, String batch) {
-    for (CheckRow check : of(tx, run.id()).filter(it -> it.id().isSuite()).toList()) {
-      if (check.wishes() != null && check.wishes().has(batch)) {
-        CHECKS.put(tx, check.with(check.wishes().without(batch)), run.id(), check.id().name());
+    for (CheckRow old : of(tx, run.id()).filter(it -> it.id().isSuite()).toList()) {
+      if (old.wishes() != null && old.wishes().has(batch)) {
+        CheckRow check = old.with(old.wishes().without(batch));
+        if (!old.isFinal() && old.wishes().holdsUpCancellation(batch)) {
+          put(tx, run, check.cancelled(new Setting<>(true, tx.position())));
+        } else {
+          CHECKS.put(tx, check, run.id(), check.id().name());
+        }
       }
     }
   }

@@ -1,10 +1,15 @@
 package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -20,18 +25,52 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
 
   static final Wishes NONE = new Wishes(new TreeMap<>());
 
-  /** The check's own or, since 3.0 stored none, those that its batches' results tell of. */
+  /** The check's own or, since 3.0 stored none, those that the rows around it tell of. */
   public static Wishes of(Rows rows, RunRow run, CheckRow check) {
     if (check.wishes() != null) {
       return check.wishes();
     }
     Setting<Boolean> last = check.cancellation();
     var wish = new Setting<>(!last.value(), last.at());
-    var all = new TreeMap<String, Setting<Boolean>>();
+    // The batches that have asked, each with the block of the run's last upload to it.
+    var uploads = new TreeMap<String, Long>();
     run.batches().stream()
         .filter(batch -> wish.value() && follows(rows, batch, check.id()))
-        .forEach(batch -> all.put(batch, wish));
-    return all.isEmpty() ? NONE.with(THE_RUN, wish) : new Wishes(all);
+        .forEach(batch -> uploads.put(batch, lastUpload(rows, batch, run.name())));
+    if (check.hasJob() && check.claim().since() == last.at() && uploads.containsValue(last.at())) {
+      // That upload has made the job, so the others had cancelled.
+      uploads.values().removeIf(block -> block != last.at());
+    }
+    var all = new TreeMap<String, Setting<Boolean>>();
+    uploads.keySet().forEach(batch -> all.put(batch, wish));
+    if (all.isEmpty() || hasUnexplainedRequest(run, check, uploads.values())) {
+      all.put(THE_RUN, wish);
+    }
+    return new Wishes(all);
+  }
+
+  /**
+   * Whether the job came with the run, and its first or its last request was none of these uploads.
+   * The pin is as old as the run until somebody sets it.
+   */
+  private static boolean hasUnexplainedRequest(
+      RunRow run, CheckRow check, Collection<Long> uploads) {
+    return check.hasJob()
+        && check.claim().origin() == JobOrigin.UPLOAD
+        && (Collections.min(uploads) > run.pin().at()
+            || !uploads.contains(check.cancellation().at()));
+  }
+
+  private static long lastUpload(Rows rows, String batch, String run) {
+    return KeptRuns.KEPT
+        .get(rows, batch, run)
+        .or(
+            () ->
+                BatchTable.BATCHES
+                    .get(rows, batch)
+                    .flatMap(it -> MemberTable.MEMBERS.get(rows, it.id(), run)))
+        .map(MemberRow::setAt)
+        .orElse(0L);
   }
 
   /** Whether the batch has asked for the check, or may have before it was deleted. */
@@ -66,6 +105,13 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
 
   boolean anyWants() {
     return byAsker.values().stream().anyMatch(Setting::value);
+  }
+
+  /** Whether nobody else wants it, and another has cancelled it since this one last asked. */
+  boolean holdsUpCancellation(String asker) {
+    return wants(asker)
+        && !without(asker).anyWants()
+        && byAsker.keySet().stream().anyMatch(other -> saidAt(other, false) > askedAt(asker));
   }
 
   Wishes with(String asker, Setting<Boolean> wish) {
