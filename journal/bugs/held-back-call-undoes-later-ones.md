@@ -23,6 +23,8 @@ That covers a partition that begins after the handshake, and a proxy that connec
 What is left is a plain request that comes on a new connection, or as a later one on an open one, with no close behind it. It is byte for byte, and moment for moment, the call of a client who means it now, so a node
 that refused it would refuse that client for ever. To date a later request by the answer before it would refuse sound clients that keep connections to several nodes.
 
+Nor can a node demand the header only where the loss is worst, for deleting a pinned run. "Pin, then a plain `DELETE`" is the documented way to remove one (P56), and is the very sequence that the open test's node sees. The `Date` header is no help: `curl` sends none.
+
 ## Test
 
 `LateCallsTest.aCallThatIsHeldBackOnItsWayUndoesNothingIfItSaysWhenItWasSent`, for every writing route; `RetryingSenderTest` and `test_client.py` for the clients, and `NightsBrowserTest` for the page.

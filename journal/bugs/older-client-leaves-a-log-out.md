@@ -14,7 +14,9 @@ The client packs the folder and reads the options. Nodes never see what it has l
 
 ## Fix
 
-None on the nodes, short of refusing older clients, which a rolling upgrade needs. The bug is open until the clients are upgraded.
+None is possible on the nodes. 3.0's `submit` was given one folder with `c.json` and then without it, and sent the same tar byte for byte (the same `sha256` on the node). So whatever a node does to the first, it does to a sound run.
+
+A node could tell such a client, which sends `qualify` and no `origin`, but only in a batch. To refuse it, or to warn so that `--strict` fails, would fail every sound night of every client that has not been upgraded yet. A run with a manifest is safe, since that names the missing process.
 
 ## Test
 
