@@ -71,7 +71,7 @@ class Client:
 
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
-        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(run, Path(logs)) if batch else None)
+        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(Path(logs)) if batch else None)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
             try:
@@ -82,11 +82,14 @@ class Client:
                         _pack(tar, Path(logs), "run", {real, *real.parents})
                 archive.open("rb").close()
             except OSError:
-                if batch is not None:  # It gets something to reject instead, lest it pass without the run.
-                    with contextlib.suppress(ClusterError, TimeoutError):
-                        self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
+                self._tell_batch(batch, url)
                 raise
-            answer = self._call("PUT", url, archive, "application/x-tar")
+            try:
+                answer = self._call("PUT", url, archive, "application/x-tar")
+            except ClusterError as error:
+                if error.status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:  # A proxy's refusal, which no node has seen.
+                    self._tell_batch(batch, url)
+                raise
         for warning in (answer or {}).get("warnings", ()):
             warnings.warn(f"{run}: {warning}", stacklevel=2)
 
@@ -122,6 +125,12 @@ class Client:
     def batch_summary(self, batch, suite):
         """Returns, for each query, how many of the batch's runs have each status, and which."""
         return self._call("GET", _url("batches", batch, "checks", suite))
+
+    def _tell_batch(self, batch: "str | None", url: str) -> None:
+        """It gets something to reject instead of the run, lest it pass without that."""
+        if batch is not None:
+            with contextlib.suppress(ClusterError, TimeoutError):
+                self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
 
     def _store_suite(self, method, toml, *path):
         body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
@@ -192,11 +201,11 @@ class Client:
         return request
 
 
-def _origin(run: str, logs: Path) -> str:
+def _origin(logs: Path) -> str:
     """Where the run comes from, as `cutcheck submit` says it."""
     real = Path(os.path.realpath(logs))
-    name = _FORMS.sub("", run[: len(run) - len(logs.name)] + real.name) if logs.name and run.endswith(logs.name) else run
-    parts = (socket.gethostname(), 8), (f"{real.parent}/{name}", 12)
+    folder = f"{real.parent}/"
+    parts = (socket.gethostname() + folder, 8), (folder + _FORMS.sub("", real.name), 12), (os.path.abspath(logs), 7)
     return ".".join(hashlib.sha256(os.fsencode(text)).hexdigest()[:digits] for text, digits in parts)
 
 

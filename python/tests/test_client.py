@@ -130,6 +130,40 @@ def test_each_attempt_at_a_write_says_at_which_position_it_is_sent(is_hidden, ex
     assert stated == expected
 
 
+def test_a_link_is_its_target_under_any_name_and_a_reused_folder_is_another_run(nodes, tmp_path):
+    client = Client([node["url"] for node in nodes])
+    (tmp_path / "work").mkdir()
+    (tmp_path / "work/a.jsonl").write_text('{}\n{"end":1}\n')
+    (tmp_path / "latest").symlink_to("work")
+    client.put_suite("linked", "[q]\nquery = 'possibly false'\n")
+    for name, path in ("linked-1", "work"), ("linked-2", "work"), ("linked-3", "latest"):
+        client.upload(name, tmp_path / path, suite="linked", batch="linked")
+    assert [it["run"] for it in client.batch_summary("linked", "linked")["rejected"]] == ["linked-3+twice"]
+
+
+def test_a_batch_hears_of_a_run_that_a_proxy_finds_too_large(tmp_path):
+    passed_on = []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self, status=200):
+            self.send_response(status)
+            self.end_headers()
+            self.wfile.write(b'{"position": "1"}')
+
+        def do_PUT(self):
+            is_small = len(self.rfile.read(int(self.headers["Content-Length"]))) < 1000
+            if is_small:
+                passed_on.append(self.path.partition("&")[0])
+            self.do_GET(422 if is_small else 413)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with pytest.raises(ClusterError, match="413"):
+            Client(f"http://127.0.0.1:{proxy.server_port}").upload("r", tmp_path, batch="b")
+        proxy.shutdown()
+    assert passed_on == ["/v1/runs/r?batch=b"]
+
+
 def test_a_call_that_takes_longer_than_its_first_attempt_waits_is_answered(monkeypatch):
     """A node drops an upload whose client hangs up, so every attempt takes as long as the first."""
     monkeypatch.setattr("cutcheck.client._SOCKET_TIMEOUT_SECONDS", 0.2)

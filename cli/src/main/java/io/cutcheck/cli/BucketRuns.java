@@ -36,16 +36,12 @@ final class BucketRuns {
         return List.of(location);
       }
       PathMatcher pattern = FileSystems.getDefault().getPathMatcher("glob:" + location.name());
-      List<S3Location> runs =
-          cluster.listSource(location.parent()).stream()
-              .map(entry -> entry.replaceFirst("/$", ""))
-              .filter(name -> pattern.matches(Path.of(name)))
-              .map(location.parent()::child)
-              .toList();
-      if (runs.isEmpty()) {
-        throw new UsageError("cutcheck: nothing matches " + argument);
-      }
-      return runs;
+      return cluster.listSource(location.parent()).stream()
+          .map(entry -> entry.replaceFirst("/$", ""))
+          .filter(name -> pattern.matches(Path.of(name)))
+          .map(location.parent()::child)
+          .toList();
+
     } catch (IllegalArgumentException e) {
       throw new UsageError("cutcheck: " + e.getMessage());
     }

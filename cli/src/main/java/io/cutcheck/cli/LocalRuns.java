@@ -51,10 +51,10 @@ final class LocalRuns {
     // No command line has room for a farm's runs.
     if (argument.endsWith("*") && !Files.exists(argument)) {
       List<Path> runs = FolderOfRuns.everyRunIn(argument.resolveSibling(""));
-      if (runs.isEmpty()) {
+      if (runs.isEmpty() && !counted) {
         throw new UsageError("cutcheck: nothing matches " + argument);
       }
-      return runs;
+      return runs.isEmpty() ? List.of(argument) : runs;
     }
     // A batch must hear of a run that is missing, lest it pass without it.
     if (!counted) {

@@ -13,9 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -38,6 +40,7 @@ final class RunSender implements AutoCloseable {
   private final ExecutorService senders;
   private final Semaphore callsOfMany = new Semaphore(MOST_CALLS_OF_MANY, true);
   private final Map<Delivery, S3Location> inBuckets = new HashMap<>();
+  private final Set<Delivery> unmatched = new HashSet<>();
   private final List<Delivery> runs = new ArrayList<>();
   private final Thread planner = Thread.ofVirtual().unstarted(this::plan);
   private final int parallel;
@@ -56,6 +59,12 @@ final class RunSender implements AutoCloseable {
   void add(S3Location run) {
     runs.add(Delivery.of(run.name(), null));
     inBuckets.put(runs.getLast(), run);
+  }
+
+  /** The batch hears of it like a run that is rejected. */
+  void addUnmatched(S3Location pattern) {
+    add(pattern);
+    unmatched.add(runs.getLast());
   }
 
   /** Starts on all that were added, and returns them. */
@@ -171,6 +180,9 @@ final class RunSender implements AutoCloseable {
   }
 
   private NamedResult upload(Delivery run) throws IOException, InterruptedException {
+    if (unmatched.contains(run)) {
+      return uploader.unmatched(inBuckets.get(run));
+    }
     return run.path() == null
         ? uploader.upload(inBuckets.get(run))
         : uploader.upload(run.name(), run.path());

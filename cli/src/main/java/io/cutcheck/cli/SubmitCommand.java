@@ -184,6 +184,12 @@ final class SubmitCommand implements Callable<Integer> {
       for (String argument : runs) {
         if (S3Location.isOne(argument)) {
           List<S3Location> named = BucketRuns.expand(argument, cluster);
+          if (named.isEmpty() && batch == null) {
+            throw new UsageError("cutcheck: nothing matches " + argument);
+          }
+          if (named.isEmpty()) {
+            sender.addUnmatched(S3Location.parse(argument));
+          }
           named.forEach(sender::add);
           inBuckets.addAll(named);
         } else {

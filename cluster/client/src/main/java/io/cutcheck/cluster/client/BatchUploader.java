@@ -17,6 +17,7 @@ import io.cutcheck.trace.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.StringJoiner;
+import java.util.Set;
 
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
@@ -33,6 +34,9 @@ import java.util.StringJoiner;
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
   private static final int ROUNDS = 3;
+
+  /** With these a proxy or the HTTP server refuses a call for its size, so no batch hears of it. */
+  private static final Set<Integer> NEVER_READ = Set.of(413, 414, 431);
 
   /** A node takes 8 KiB of headers. Beside very long tags, many origins don't fit. */
   private static final int LONGEST_PATH = 7000;
@@ -61,8 +65,11 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
+    if (options.batch() != null && logs.endsWith(UploadOrigin.EVERY_RUN) && !Files.exists(logs)) {
+      return unmatched(run, logs, Origins.of(logs));
+    }
     try (PackedRun packed = pack(run, logs)) {
-      return send(run, packed.body(), null, Origins.of(run, logs));
+      return send(run, packed.body(), null, Origins.of(logs));
     } catch (RejectedRun e) {
       return new NamedResult(run, UploadResult.rejected(run, e));
     }
@@ -81,15 +88,15 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
         folders.entrySet().stream().map(it -> RunSource.of(it.getKey(), it.getValue())).toList();
     for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
-      var origins = new StringJoiner("-");
+      var origins = new ArrayList<UploadOrigin>();
       for (RunSource run : left) {
-        origins.add(Origins.of(run.name(), folders.get(run.name())).toString());
+        origins.add(Origins.of(folders.get(run.name())));
       }
       String path =
           "/v1/batches/"
               + ClusterClient.escape(options.batch())
               + "/runs"
-              + options.parameters(true).add("origin", origins);
+              + options.parameters(true).add("origin", UploadOrigin.join(origins));
       if (path.length() > LONGEST_PATH) {
         break;
       }
@@ -126,21 +133,46 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
     return results;
   }
 
-  /** If that fails, the batch gets something to reject instead, lest it pass without the run. */
   private PackedRun pack(String run, Path logs)
       throws IOException, RejectedRun, InterruptedException {
     try {
       return PackedRun.of(logs);
     } catch (IOException | RejectedRun e) {
-      try {
-        if (options.batch() != null) {
-          send(run, ofString(NO_TAR), null, Origins.of(run, logs));
-        }
-      } catch (IOException untold) {
-        e.addSuppressed(untold);
-      }
+      tellBatch(run, Origins.of(logs), e);
       throw e;
     }
+  }
+
+  /** The batch gets something to reject instead of the run, lest it pass without that. */
+  private void tellBatch(String run, UploadOrigin origin, Exception why)
+      throws InterruptedException {
+    try {
+      if (options.batch() != null) {
+        cluster.put(
+            run,
+            ofString(NO_TAR),
+            withoutTags().options.parameters(true).add("origin", origin),
+            options.batch());
+      }
+    } catch (IOException untold) {
+      why.addSuppressed(untold);
+    }
+  }
+
+  /** Tells the batch of a pattern that matches nothing in a bucket. */
+  public NamedResult unmatched(S3Location pattern) throws IOException, InterruptedException {
+    return unmatched(pattern.name(), pattern, Origins.of(pattern));
+  }
+
+  private NamedResult unmatched(String name, Object pattern, UploadOrigin folder)
+      throws IOException, InterruptedException {
+    withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
+    return malformed(name, "nothing matches " + pattern);
+  }
+
+  private BatchUploader withoutTags() {
+    return new BatchUploader(
+        cluster, new UploadOptions(options.suite(), options.batch(), Map.of(), options.altered()));
   }
 
   /** Has the cluster fetch a tar or a folder of logs from a bucket. */
@@ -166,12 +198,19 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
         return result;
       }
     } catch (ClusterException e) {
+      if (NEVER_READ.contains(e.status())) {
+        tellBatch(run, origin, e);
+      }
       if (e.status() == 403 && from == null) {
         message = e.getMessage();
       } else if (NameRule.isValid(run) || e.status() != 400) {
         throw e;
       }
     }
+    return malformed(run, message);
+  }
+
+  private static NamedResult malformed(String run, String message) throws IOException {
     var problem = new Problem(Problem.Code.MALFORMED, message, null, 0);
     return new NamedResult(run, UploadResult.rejected(run, new RejectedRun(List.of(problem))));
   }

@@ -66,7 +66,7 @@ public final class ClusterClient implements AutoCloseable {
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs)) {
-      var parameters = new QueryString().add("suite", suite).add("origin", Origins.of(run, logs));
+      var parameters = new QueryString().add("suite", suite).add("origin", Origins.of(logs));
       return put(run, packed.body(), parameters, batch).result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);

@@ -3,7 +3,6 @@ package io.cutcheck.cluster.client;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.trace.RunCopies;
-import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -16,22 +15,18 @@ final class Origins {
 
   private Origins() {}
 
-  /** A prefix that the run's name adds to its file's makes it another run. */
-  static UploadOrigin of(String run, Path logs) throws IOException {
-    String file = RunSource.of(logs).name();
+  static UploadOrigin of(Path logs) throws IOException {
     Path real = Files.exists(logs) ? logs.toRealPath() : logs.toFile().getCanonicalFile().toPath();
     String folder = real.getParent() + "/";
-    return run.endsWith(file)
-        ? of(MACHINE, folder + run.substring(0, run.length() - file.length()) + real.getFileName())
-        : UploadOrigin.hashed(MACHINE, folder + run);
+    return UploadOrigin.hashed(
+        MACHINE + folder,
+        folder + RunCopies.stemOf(String.valueOf(real.getFileName())),
+        logs.toAbsolutePath().normalize().toString());
   }
 
   static UploadOrigin of(S3Location logs) {
-    return of("", logs.toString().replaceFirst("/$", ""));
-  }
-
-  private static UploadOrigin of(String sender, String path) {
-    return UploadOrigin.hashed(sender, RunCopies.stemOf(path));
+    String folder = logs.parent() + "/";
+    return UploadOrigin.hashed(folder, folder + RunCopies.stemOf(logs.name()), logs.toString());
   }
 
   private static String machine() {

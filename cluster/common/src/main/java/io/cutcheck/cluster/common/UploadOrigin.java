@@ -2,34 +2,62 @@ package io.cutcheck.cluster.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 
 /**
  * Where a client has taken a run from. Its name does not tell: two shards may use one, and one run
- * may have two. Clients send it as two short hashes.
+ * may have two. Clients send it as three short hashes.
  *
- * @param sender the machine
+ * @param sender the machine, and the folder that has the run
  * @param place the run's path, with links followed, and without what only tells its form
- * @param name the run's other one, or null: that which the upload came under if it is stored as a
- *     member, or that member's if the upload may not be renamed
+ * @param path the one that the client was given, or empty. Two names for one such path are two
+ *     runs, as from a harness that reuses its folder
+ * @param name that which the upload came under, if it is stored as a member of another; or null
  */
-public record UploadOrigin(String sender, String place, String name) {
-  public static final String RULE = "\\w{1,32}\\.\\w{1,32}";
+public record UploadOrigin(String sender, String place, String path, String name) {
+  private static final String RULE = "\\w{1,32}(\\.\\w{1,32}){1,2}";
 
-  public static UploadOrigin hashed(String sender, String place) {
-    return new UploadOrigin(hash(sender, 8), hash(place, 12), null);
+  /** An upload of this name, without a body, says that its folder has no run. */
+  public static final String EVERY_RUN = "*";
+
+  public static UploadOrigin hashed(String sender, String place, String path) {
+    return new UploadOrigin(hash(sender, 8), hash(place, 12), hash(path, 7), null);
   }
 
-  /** The other way from {@link #toString}. */
-  public static Optional<UploadOrigin> parse(String text) {
+  /** As one parameter. A sender that is the one before it is left out, so that many fit a URL. */
+  public static String join(List<UploadOrigin> origins) {
+    var text = new StringJoiner("-");
+    String before = null;
+    for (UploadOrigin origin : origins) {
+      text.add(origin.toString().substring(origin.sender.equals(before) ? before.length() : 0));
+      before = origin.sender;
+    }
+    return text.toString();
+  }
+
+  /** The other way from {@link #join}. Each that can't be read is empty. */
+  public static List<Optional<UploadOrigin>> split(String text) {
+    var origins = new ArrayList<Optional<UploadOrigin>>();
+    String before = "";
+    for (String one : text.split("-")) {
+      origins.add(parse(one.startsWith(".") ? before + one : one));
+      before = origins.getLast().map(UploadOrigin::sender).orElse("");
+    }
+    return origins;
+  }
+
+  private static Optional<UploadOrigin> parse(String text) {
     return Optional.of(text)
         .filter(it -> it.matches(RULE))
         .map(it -> it.split("\\."))
-        .map(parts -> new UploadOrigin(parts[0], parts[1], null));
+        .map(parts -> new UploadOrigin(parts[0], parts[1], parts.length > 2 ? parts[2] : "", null));
   }
 
   public UploadOrigin alsoNamed(String run) {
-    return new UploadOrigin(sender, place, run);
+    return new UploadOrigin(sender, place, path, run);
   }
 
   /** Whether this may be that run again, mended or packed. */
@@ -43,6 +71,6 @@ public record UploadOrigin(String sender, String place, String name) {
 
   @Override
   public String toString() {
-    return String.join(".", sender, place);
+    return String.join(".", sender, place, path);
   }
 }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.lookup.SameRun;
 import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
@@ -52,12 +54,12 @@ record UploadCall(
    * unknown.
    */
   static Map<String, UploadOrigin> origins(HttpCall call, List<String> runs) {
-    String[] given =
-        call.isBadlyEncoded() ? new String[0] : call.parameter("origin").orElse("").split("-");
+    List<Optional<UploadOrigin>> given =
+        UploadOrigin.split(call.isBadlyEncoded() ? "" : call.parameter("origin").orElse(""));
     var origins = new HashMap<String, UploadOrigin>();
-    for (int at = 0; given.length == runs.size() && at < given.length; at++) {
+    for (int at = 0; given.size() == runs.size() && at < given.size(); at++) {
       String run = runs.get(at);
-      UploadOrigin.parse(given[at]).ifPresent(origin -> origins.put(run, origin));
+      given.get(at).ifPresent(origin -> origins.put(run, origin));
     }
     return origins;
   }
@@ -95,13 +97,11 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    for (RunRow same : usual.neighbours()) {
-      if (intake.hasLogsOf(tar, same)) {
-        return qualify
-            ? arrived(sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar)
-            : arrived(
-                sent.from(sent.origin().alsoNamed(same.name())), usual.name(), usual.run(), tar);
-      }
+    if (usual.hasNeighbours()
+        && intake.digestOf(usual.name(), tar).orElse(null) instanceof String digest
+        && lookup.catalog().read(new SameRun(batch, sent.origin(), digest)).orElse(null)
+            instanceof RunRow same) {
+      return arrived(sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar);
     }
     UploadTargets.Place place = usual.dependsOnTar() ? usual.forTar(tar.blob().hash()) : usual;
     return arrived(sent, place.name(), place.run(), tar);

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
@@ -120,6 +121,13 @@ public final class UploadRoutes {
 
   /** No later upload can have that name, so the logs are read, to be known when they come again. */
   private void tellBatchOfIllegalName(HttpCall call, String batch) throws IOException {
+    String name = call.uncheckedName("run");
+    if (UploadOrigin.EVERY_RUN.equals(name)
+        && call.length() <= 0
+        && UploadCall.origins(call, List.of(name)).get(name) instanceof UploadOrigin folder) {
+      router.refusals().unmatched(call.asSent(), batch, folder);
+      return;
+    }
     takePlace();
     try (ReceivedUpload received = receiveIfPossible(call)) {
       router.refusals().misnamed(call.asSent(), batch, call.uncheckedName("run"), received);

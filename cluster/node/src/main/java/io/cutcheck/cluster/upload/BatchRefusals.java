@@ -9,9 +9,11 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 
 /**
  * Tells a batch of the uploads that were meant for it and were refused, since it must not pass
@@ -23,7 +25,11 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
       throws Unavailable {
     ObjectNode first = receipt.problems().get(0).deepCopy();
     first.remove("cycle");
-    first.put("message", "%.300s".formatted(first.path("message").asText()));
+    for (String key : List.of("message", "file")) {
+      if (first.has(key)) {
+        first.put(key, "%.300s".formatted(first.get(key).asText()));
+      }
+    }
     catalog.execute(new Reject(call, batch, run, null, first, timeOfDay(clock)));
   }
 
@@ -41,6 +47,20 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
                 NameRule.isValid(name) ? "its token's prefixes" : NameRule.RULE,
                 received == null ? "" : "upload this same tar under another name, or ");
     byLogs(call, batch, received, Rejections.problem("malformed", message));
+  }
+
+  /** For a pattern that has matched no run in the folder of that origin. */
+  public void unmatched(Call call, String batch, UploadOrigin folder) throws Unavailable {
+    String message =
+        "a folder of runs was missing or empty; send runs from that folder, or delete the batch";
+    catalog.execute(
+        new Reject(
+            call,
+            batch,
+            Rejections.ofFolder(folder),
+            null,
+            Rejections.problem("malformed", message),
+            timeOfDay(clock)));
   }
 
   /** For a tar of many runs whose names could not be read. Nothing mends that. */

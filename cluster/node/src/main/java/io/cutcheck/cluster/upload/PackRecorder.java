@@ -112,7 +112,9 @@ record PackRecorder(UploadRecorder recorder, RandomGenerator random) {
   private Upload upload(StoredFile file, List<Accepted> runs, List<FileSlice> slices) {
     var entries = new ArrayList<RunUpload>();
     for (Accepted run : runs) {
-      var content = new UploadRecorder.Content(run.blob().hash(), run.manifestTags(), List.of());
+      var content =
+          new UploadRecorder.Content(
+              run.blob().hash(), run.manifestTags(), List.of(), run.digest());
       long sameAs = file == null ? run.upload().found().id() : 0;
       RunFacts facts = file == null ? null : UploadRecorder.facts(run.blob(), run.trace());
       entries.add(

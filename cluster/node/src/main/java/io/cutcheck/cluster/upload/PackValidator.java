@@ -34,9 +34,15 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
    * An upload that may be recorded.
    *
    * @param trace null if it is the very tar that is stored under its name
+   * @param digest null unless it joins a batch
    */
   record Accepted(
-      ArrivedUpload upload, byte[] tar, Blob blob, Map<String, String> manifestTags, Trace trace) {
+      ArrivedUpload upload,
+      byte[] tar,
+      Blob blob,
+      Map<String, String> manifestTags,
+      Trace trace,
+      String digest) {
     HashedFile file() throws IOException {
       return upload.tar().hashed();
     }
@@ -80,8 +86,11 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
       Trace trace = found == null ? Traces.read(logs, limits) : null;
       Map<String, String> tags = RunTags.of(logs, limits);
       Blob blob = Sha256.of(tar);
+      String digest = upload.request().batch() == null ? null : Traces.digest(logs, limits);
       boolean takes = found == null || !found.isLost() && found.facts().tar().equals(blob);
-      return takes ? Optional.of(new Accepted(upload, tar, blob, tags, trace)) : Optional.empty();
+      return takes
+          ? Optional.of(new Accepted(upload, tar, blob, tags, trace, digest))
+          : Optional.empty();
     } catch (RejectedRun | IOException e) {
       return Optional.empty();
     }

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.upload;
 
-import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;
@@ -11,12 +10,14 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -65,21 +66,23 @@ public final class UploadIntake {
         .anyMatch(it -> it != null && Collections.frequency(batches, it) >= BURST);
   }
 
-  /** Logs that this node can't read for their size may be the run's. A larger one will tell. */
-  public boolean hasLogsOf(ReceivedUpload tar, RunRow run)
+  /**
+   * Empty if this node can't read them. If a larger one can, the catalog gets their digest from
+   * that.
+   */
+  public Optional<String> digestOf(String run, ReceivedUpload tar)
       throws IOException, InterruptedException {
+    UploadValidator validator = pipeline.validator().alone();
     try {
-      return tar.blob().equals(run.facts().tar())
-          || !run.isLost()
-              && tar.hashed()
-                  .<Boolean, RejectedRun, InterruptedException>read(
-                      file ->
-                          pipeline
-                              .validator()
-                              .alone()
-                              .sameLogs(TraceLoader.logs(run.name(), file), run));
-    } catch (RejectedRun e) {
-      return UploadReceipt.rejected(run.name(), e).isTooLarge();
+      return Optional.of(
+          tar.hashed()
+              .<String, RejectedRun, InterruptedException>read(
+                  file -> {
+                    RunSource logs = TraceLoader.logs(run, file);
+                    return validator.digest(logs, validator.limits(), validator.estimate(logs));
+                  }));
+    } catch (RejectedRun _) {
+      return Optional.empty();
     }
   }
 

@@ -72,8 +72,14 @@ public record UploadPipeline(
         if (lost != null && !lost.facts().tar().equals(stored.blob())) {
           return Optional.empty();
         }
+        String digest =
+            upload.batch() == null
+                ? null
+                : tar.<String, RejectedRun, InterruptedException>read(
+                    file -> validator.digest(TraceLoader.logs(upload.run(), file), valid));
         var logs =
-            new Logs(stored, new Content(tar.blob().hash(), valid.manifestTags(), List.of()));
+            new Logs(
+                stored, new Content(tar.blob().hash(), valid.manifestTags(), List.of(), digest));
         outcome = recorder.create(upload, logs, valid.trace(), lost == null ? 0 : lost.id());
       }
       if (outcome.kind() != UploadOutcome.Kind.NAME_TAKEN) {
@@ -95,7 +101,11 @@ public record UploadPipeline(
               .<Optional<Content>, RejectedRun, InterruptedException>read(
                   file ->
                       contentIfSame(
-                          TraceLoader.logs(upload.run(), file), tar.blob(), stored.blob(), run))
+                          upload,
+                          TraceLoader.logs(upload.run(), file),
+                          tar.blob(),
+                          stored.blob(),
+                          run))
               .orElse(null);
       return content == null
           ? UploadReceipt.of(Kind.CONFLICT)
@@ -105,7 +115,8 @@ public record UploadPipeline(
   }
 
   /** Empty unless these are the run's logs. */
-  private Optional<Content> contentIfSame(RunSource logs, Blob received, Blob stored, RunRow run)
+  private Optional<Content> contentIfSame(
+      UploadRequest upload, RunSource logs, Blob received, Blob stored, RunRow run)
       throws RejectedRun, IOException, InterruptedException {
     List<String> warnings = List.of();
     if (!run.facts().tar().equals(stored)) {
@@ -114,8 +125,12 @@ public record UploadPipeline(
       }
       warnings = validator.validateRepeat(logs, run);
     }
+    String digest =
+        upload.batch() == null
+            ? null
+            : validator.digest(logs, TraceLoader.ADMITTED, run.facts().memoryBytes());
     return Optional.of(
-        new Content(received.hash(), RunTags.of(logs, TraceLoader.ADMITTED), warnings));
+        new Content(received.hash(), RunTags.of(logs, TraceLoader.ADMITTED), warnings, digest));
   }
 
   static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)

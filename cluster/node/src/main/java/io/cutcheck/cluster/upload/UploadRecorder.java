@@ -46,8 +46,14 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
    *
    * @param receivedHash that of the tar as the client sent it
    * @param warnings those that no report of the run will have
+   * @param digest that of the logs. Null unless they join a batch, since it costs a tenth of a
+   *     check
    */
-  record Content(String receivedHash, Map<String, String> manifestTags, List<String> warnings) {}
+  record Content(
+      String receivedHash,
+      Map<String, String> manifestTags,
+      List<String> warnings,
+      String digest) {}
 
   /**
    * Stores the logs, and records a run whose job this node claims.
@@ -110,7 +116,8 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         upload.suite(),
         upload.tags(),
         content.manifestTags,
-        content.warnings);
+        content.warnings,
+        content.digest);
   }
 
   /** That log knows files by folder and hash, and only those that this node has had confirmed. */

@@ -161,7 +161,25 @@ public final class UploadValidator {
     }
   }
 
-  /** Digests cost a tenth of a whole check, so they are made only here, when two tars differ. */
+  /**
+   * The digest of logs that nothing else reads just now.
+   *
+   * @param memoryBytes roughly what their trace takes
+   */
+  String digest(RunSource logs, Limits most, long memoryBytes)
+      throws RejectedRun, IOException, InterruptedException {
+    try (Permit permit =
+        scheduler.requestToAcknowledge(SLACK_BYTES, scheduler.cost(memoryBytes / 4))) {
+      return read(permit, logs, source -> Traces.digest(source, most));
+    }
+  }
+
+  /** The digest of logs that have just been validated, in the same turn. */
+  String digest(RunSource logs, ValidatedRun valid)
+      throws RejectedRun, IOException, InterruptedException {
+    return read(valid.permit(), logs, source -> Traces.digest(source, TraceLoader.ADMITTED));
+  }
+
   boolean sameLogs(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
     long cost = scheduler.cost(stored.facts().memoryBytes() / 2);

@@ -48,6 +48,10 @@ import java.util.stream.LongStream;
 final class Client {
   static final List<String> NODES = List.of("n1", "n2", "n3");
   static final int QUESTIONS = 2;
+
+  /** At the end of some logs, it makes another tar of them. */
+  static final String ANEW = " in another tar";
+
   static final Duration RETENTION = Duration.ofMinutes(3);
 
   final MemoryCatalog catalog;
@@ -137,7 +141,8 @@ final class Client {
             suite,
             tags,
             Map.of(),
-            List.of());
+            List.of(),
+            blob(logs.replace(ANEW, "")).hash());
     return new Upload(file, "n1", List.of(upload));
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.Upload;
@@ -149,5 +151,46 @@ class OtherNamesTest {
                 rows -> ResultTable.RESULTS.values(rows).toList()))
         .map(it -> it.run() + " " + it.results().statuses())
         .containsExactly("r hh");
+  }
+
+  @Test
+  void otherLogsDoNotAnswerForARunThatExpiredUnasked() {
+    expire("r", "nn");
+    client.run(client.edit("second"));
+    client.run(new StartOrder(client.now(), OrderRow.Kind.CHECK, "b", SuiteChoice.of("s@v2")));
+    client.run(client.upload("r", "other", "b", SuiteChoice.of("s@v2"), Map.of()));
+    client.checks().forEach(check -> client.run(client.publish(check, "nn")));
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 1, 0));
+  }
+
+  @Test
+  void itsOwnLogsDoInAnyTar() {
+    expire("r", "nn");
+    client.run(client.edit("second"));
+    client.run(new StartOrder(client.now(), OrderRow.Kind.CHECK, "b", SuiteChoice.of("s@v2")));
+    client.run(client.upload("r", "logs" + Client.ANEW, "b", SuiteChoice.of("s@v2"), Map.of()));
+
+    assertThat(counts()).isEqualTo(new BatchRow.Counts(2, 0, 0, 0));
+  }
+
+  @Test
+  void aRunThatIsInAllTheBatchesThatItMayBeGetsItsOtherName() {
+    for (int night = 0; night < 100; night++) {
+      client.run(client.upload("r", "n" + night));
+    }
+
+    assertThat(
+            Stream.of("n7", "b")
+                .map(
+                    batch ->
+                        client
+                            .catalog
+                            .inspect(new UploadTargets(List.of("r"), batch, null, true, null)::read)
+                            .places()
+                            .getFirst()
+                            .forTar(Client.blob("logs").hash())
+                            .name()))
+        .containsExactly("r", "r@b");
   }
 }

@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class PlainCatalog {
 
     /** Pairs of a version and who wants it: a batch, or "" for the run. */
     final Set<List<String>> wishes = new HashSet<>();
+
+    /** For such a pair that has cancelled, the wishes that have kept the job going since. */
+    final Map<List<String>, Set<List<String>>> heldUpBy = new HashMap<>();
   }
 
   private static final class Member {
@@ -53,6 +57,7 @@ final class PlainCatalog {
     long minute;
     final SortedMap<String, Member> members = new TreeMap<>();
     final Set<String> rejections = new TreeSet<>();
+    final Set<String> unanswered = new TreeSet<>();
     final Map<String, Map<String, String>> replaced = new TreeMap<>();
   }
 
@@ -88,8 +93,11 @@ final class PlainCatalog {
     batch.rejections.removeAll(List.of(name, name + "+again"));
     if (batch.members.get(name) instanceof Member old && !old.logs.equals(logs)) {
       old.tags.clear();
-      if (old.asked.values().stream().anyMatch(letters -> !letters.matches("n*"))
-          && batch.rejections.add(name + "+expired")) {
+      if (isUnasked(batch, old)) {
+        if (batch.rejections.add(name + "+expired")) {
+          batch.replaced.remove(name);
+        }
+      } else if (needsAttention(old) && batch.rejections.add(name + "+expired")) {
         batch.replaced.put(name, Map.copyOf(old.asked));
       }
     }
@@ -110,6 +118,16 @@ final class PlainCatalog {
       ask(batch, member);
     }
     return true;
+  }
+
+  private static boolean needsAttention(Member member) {
+    return member.asked.values().stream().anyMatch(letters -> !letters.matches("n*"));
+  }
+
+  private static boolean isUnasked(Batch batch, Member member) {
+    return !member.asked.keySet().containsAll(batch.unanswered)
+        || batch.members.values().stream()
+            .anyMatch(other -> !member.asked.keySet().containsAll(other.asked.keySet()));
   }
 
   void reject(String name, String batchName) {
@@ -154,6 +172,8 @@ final class PlainCatalog {
 
   private void ask(Run run, String version, String asker) {
     run.wishes.add(List.of(version, asker));
+    run.heldUpBy.remove(List.of(version, asker));
+    run.heldUpBy.values().forEach(wishes -> wishes.remove(List.of(version, asker)));
     set(run, version, run.checks.getOrDefault(version, "rr").replace('c', 'r'));
   }
 
@@ -197,10 +217,22 @@ final class PlainCatalog {
   void delete(String name) {
     runs.remove(name);
     if (lastOfName.remove(name) instanceof Run run) {
-      batches
-          .values()
-          .forEach(
-              batch -> batch.members.values().removeIf(it -> it.run == run || it.expired == run));
+      List<Batch> having =
+          batches.values().stream()
+              .filter(
+                  batch ->
+                      batch.members.get(name) instanceof Member it
+                          && (it.run == run || it.expired == run))
+              .toList();
+      for (Batch batch : having) {
+        Member member = batch.members.get(name);
+        if (having.size() > 1
+            && !member.kept
+            && (needsAttention(member) || isUnasked(batch, member))) {
+          batch.rejections.add(name);
+        }
+        batch.members.remove(name);
+      }
     }
   }
 
@@ -211,11 +243,20 @@ final class PlainCatalog {
     }
     if (kind == OrderRow.Kind.CHECK) {
       ask(batch, null);
+      boolean allExpired =
+          batch.members.values().stream().anyMatch(it -> it.run == null)
+              && batch.members.values().stream().allMatch(it -> it.run == null || it.kept);
+      if (!batch.deleted
+          && (allExpired
+              || batch.members.entrySet().stream()
+                  .anyMatch(it -> it.getValue().run != null && !isOwn.test(it.getKey())))) {
+        batch.unanswered.add(batch.version);
+      }
     }
     for (var entry : new TreeMap<>(batch.members).entrySet()) {
       Member member = entry.getValue();
       if (kind == OrderRow.Kind.DELETE && member.run != null) {
-        member.run.wishes.removeIf(wish -> wish.getLast().equals(name));
+        forget(member.run, name);
       }
       if (!isOwn.test(entry.getKey())) {
         batch.members.remove(entry.getKey(), kind == OrderRow.Kind.DELETE ? member : null);
@@ -236,13 +277,29 @@ final class PlainCatalog {
       batch.deleted = true;
       batch.version = null;
       batch.rejections.clear();
+      batch.unanswered.clear();
       batches.remove(name, batch.members.isEmpty() ? batch : null);
     }
+  }
+
+  private void forget(Run run, String batch) {
+    run.wishes.removeIf(wish -> wish.getLast().equals(batch));
+    run.heldUpBy.keySet().removeIf(wish -> wish.getLast().equals(batch));
+    Map.copyOf(run.heldUpBy)
+        .forEach(
+            (cancelled, wishes) -> {
+              if (wishes.remove(List.of(cancelled.getFirst(), batch))
+                  && run.wishes.stream()
+                      .noneMatch(wish -> wish.getFirst().equals(cancelled.getFirst()))) {
+                cancel(run, Set.of(cancelled.getFirst()), cancelled.getLast());
+              }
+            });
   }
 
   private void cancel(Run run, Set<String> versions, String asker) {
     for (String version : run == null ? List.<String>of() : List.copyOf(versions)) {
       run.wishes.remove(List.of(version, asker));
+      run.heldUpBy.put(List.of(version, asker), new HashSet<>(run.wishes));
       if (run.checks.containsKey(version)
           && run.wishes.stream().noneMatch(wish -> wish.getFirst().equals(version))) {
         set(run, version, run.checks.get(version).replace('r', 'c'));

@@ -4,20 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.Orders;
+import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Prefixes;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a call on one batch does to runs that others have asked about, or own. */
 class SharedRunsTest {
@@ -130,6 +138,80 @@ class SharedRunsTest {
     long id = client.batch("pay-1").orElseThrow().id();
     assertThat(client.catalog.<List<String>>inspect(rows -> BatchTable.versions(rows, id).toList()))
         .containsExactly("s@v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchDoesNotCancelWhatTheRunWasAskedUnderVersion3(boolean batchFirst) {
+    client.run(client.upload("r", batchFirst ? "b" : null));
+    client.run(client.upload("r", batchFirst ? null : "b"));
+    dropWishes();
+
+    cancel("b");
+    assertThat(statuses()).isEqualTo("rr");
+  }
+
+  @Test
+  void aBatchCancelsWhatItHadResumedUnderVersion3() {
+    client.run(client.upload("r", "first"));
+    cancel("first");
+    client.run(client.upload("r", "retry"));
+    dropWishes();
+
+    cancel("retry");
+    assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancellationTakesEffectWhenTheOtherBatchIsDeletedUnlessThatHasAskedSince(boolean asks) {
+    client.run(client.upload("r", "a"));
+    client.run(client.upload("r", "b"));
+    cancel("a");
+    if (asks) {
+      client.run(client.upload("r", "b"));
+    }
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
+
+    assertThat(statuses()).isEqualTo(asks ? "rr" : "cc");
+    assertThat(client.problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hn, 1", "nr, 1", "nn, 0"})
+  void deletingASharedRunMakesNoBatchPassUntilItIsReplaced(String letters, int rejected) {
+    client.run(client.upload("r", "night"));
+    client.run(client.upload("r", "pull"));
+    client.run(client.publish(client.checks().getFirst(), letters));
+
+    client.run(new DeleteRun(client.now(), "r"));
+    assertThat(client.batch("night").orElseThrow().counts().rejected()).isEqualTo(rejected);
+    client.run(client.upload("r", "night"));
+    assertThat(client.batch("night").orElseThrow().counts().rejected()).isZero();
+    assertThat(client.batch("pull").orElseThrow().counts().rejected()).isEqualTo(rejected);
+  }
+
+  @Test
+  void stoppingADeletedBatchMakesNoNewOne() {
+    client.run(client.upload("r", "b"));
+    client.run(new Pin(client.now(), "r", true));
+    client.run(client.order(OrderRow.Kind.DELETE, "b"));
+
+    assertThat(client.run(new StopBatch(client.now(), "b"))).isFalse();
+    client.run(client.upload("next", "b"));
+    assertThat(client.batch("b").orElseThrow().declared().stopped()).isFalse();
+  }
+
+  @Test
+  void aDeletionCountsThePinnedRunsThatItDoesNotName() throws Exception {
+    for (int run = 0; run < 1003; run++) {
+      client.runAlone(client.upload("r" + run, "logs", "b", null, Map.of()));
+      client.runAlone(new Pin(client.now(), "r" + run, true));
+    }
+    OrderRow order = client.run(client.order(OrderRow.Kind.DELETE, "b")).orElseThrow();
+
+    OrderRow.Tally tally = Orders.await(client.catalog, order, Duration.ZERO, Clock.SYSTEM).tally();
+    assertThat(tally.pinned().size() + tally.morePinned()).isEqualTo(1003);
   }
 
   private void dropWishes() {

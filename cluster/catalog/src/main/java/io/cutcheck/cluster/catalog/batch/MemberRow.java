@@ -30,11 +30,12 @@ public record MemberRow(
    *
    * @param tarHash null unless the stored run has the same logs in another tar
    * @param origin or null
+   * @param digest that of the logs, or null
    */
-  public record Sent(String tarHash, UploadOrigin origin) {}
+  public record Sent(String tarHash, UploadOrigin origin, String digest) {}
 
   public MemberRow {
-    sent = Objects.requireNonNullElse(sent, new Sent(null, null));
+    sent = Objects.requireNonNullElse(sent, new Sent(null, null, null));
   }
 
   /** One of which only the stored run is known. */

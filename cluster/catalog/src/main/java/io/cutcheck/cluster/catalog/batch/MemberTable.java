@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -18,13 +20,14 @@ public final class MemberTable {
   /** By the batch's id and the run's name. */
   public static final Table<MemberRow> MEMBERS = new Table<>("member", MemberRow.class);
 
-  /** Members' names, by the batch's id and the place that they came from, the latest first. */
+  /**
+   * Members' names, by the batch's id, the place that they came from, their digest, the path that
+   * led there, and themselves. Neither place nor digest makes two uploads one run: a harness may
+   * reuse a folder, and two seeds may give the same logs.
+   */
   private static final Table<String> BY_PLACE = new Table<>("member-place", String.class);
 
   private static final int MOST_WARNINGS = 3;
-
-  /** A harness may write all its seeds to one folder, and each comparison reads two runs. */
-  private static final int MOST_NEIGHBOURS = 4;
 
   private MemberTable() {}
 
@@ -50,13 +53,14 @@ public final class MemberTable {
             : upload.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
     Tags tags = (old == null ? Tags.NONE : old.tags()).with(tx, upload.call(), upload);
     int events = run.facts().events();
+    UploadOrigin told = upload.call().origin();
+    // A member keeps the path that its own name came by, so that a link is known each time.
     UploadOrigin origin =
-        upload.call().origin() == null && old != null
-            ? old.sent().origin()
-            : upload.call().origin();
+        old != null && (told == null || told.name() != null) ? old.sent().origin() : told;
+    String digest = upload.digest() == null && old != null ? old.sent().digest() : upload.digest();
     var sent =
         new MemberRow.Sent(
-            hash.equals(upload.receivedHash()) ? null : upload.receivedHash(), origin);
+            hash.equals(upload.receivedHash()) ? null : upload.receivedHash(), origin, digest);
     put(
         tx,
         batch,
@@ -76,7 +80,11 @@ public final class MemberTable {
       Transaction tx, RunUpload upload, MemberRow old, String storedHash) {
     boolean isSame =
         old.tars().anyMatch(tar -> tar.equals(storedHash) || tar.equals(upload.receivedHash()));
-    if (!isSame
+    boolean hasItsLogs =
+        isSame || upload.digest() != null && upload.digest().equals(old.sent().digest());
+    if (!hasItsLogs && !wasAskedAll(tx, upload.batch(), old.run())) {
+      Rejections.replaced(tx, upload, null);
+    } else if (!isSame
         && (!old.warnings().isEmpty()
             || ResultTable.needsAttention(tx, upload.batch(), old.run()))) {
       Rejections.replaced(
@@ -99,32 +107,42 @@ public final class MemberTable {
     var twins = new ArrayList<MemberRow>();
     OtherNames.in(tx, MEMBERS, batch, upload.run())
         .forEach(name -> MEMBERS.get(tx, batch.id(), name).ifPresent(twins::add));
-    UploadOrigin origin = upload.call().origin();
-    List<MemberRow> neighbours = from(tx, batch.id(), origin);
-    Stream.concat(twins.stream(), neighbours.stream())
-        .forEach(it -> upload.call().set(tx, it.setAt(), true, "the run " + it.run()));
-    // The node names a stored one that has the same logs. Of another only its tars are known.
-    neighbours.stream()
-        .filter(
-            it ->
-                it.run().equals(origin.name()) || it.tars().anyMatch(upload.receivedHash()::equals))
-        .forEach(twins::add);
+    sameRun(tx, batch.id(), upload.call().origin(), upload.digest()).ifPresent(twins::add);
+    twins.forEach(it -> upload.call().set(tx, it.setAt(), true, "the run " + it.run()));
     return twins;
   }
 
-  /** The last members that came from the same place, the latest first. The origin may be null. */
-  public static List<MemberRow> from(Rows rows, long batchId, UploadOrigin origin) {
-    return origin == null
-        ? List.of()
-        : BY_PLACE
-            .values(rows, batchId, origin.place())
-            .limit(MOST_NEIGHBOURS)
-            .flatMap(name -> MEMBERS.get(rows, batchId, name).stream())
-            .toList();
+  /** Whether any member has come from that place. The origin may be null. */
+  public static boolean hasAnyFrom(Rows rows, long batchId, UploadOrigin origin) {
+    return origin != null && BY_PLACE.hasAny(rows, batchId, origin.place());
   }
 
-  private static Object[] placeKey(long batchId, UploadOrigin origin, MemberRow member) {
-    return new Object[] {batchId, origin.place(), Long.MAX_VALUE - member.setAt(), member.run()};
+  /**
+   * The member that has come from that place with those logs, by another path. Either may be null.
+   */
+  public static Optional<MemberRow> sameRun(
+      Rows rows, long batchId, UploadOrigin origin, String digest) {
+    if (origin == null || digest == null) {
+      return Optional.empty();
+    }
+    Key alike = BY_PLACE.key(batchId, origin.place(), digest);
+    Key own = alike.with(origin.path());
+    return Stream.concat(
+            BY_PLACE.between(rows, alike, own),
+            BY_PLACE.between(rows, origin.path().isEmpty() ? own : own.end(), alike.end()))
+        .flatMap(entry -> MEMBERS.get(rows, batchId, entry.value()).stream())
+        // A leader of 3.0 may have given the name to other logs.
+        .filter(member -> digest.equals(member.sent().digest()))
+        .findFirst();
+  }
+
+  private static Optional<Key> placeKey(long batchId, MemberRow member) {
+    MemberRow.Sent sent = member.sent();
+    return sent.origin() == null || sent.digest() == null
+        ? Optional.empty()
+        : Optional.of(
+            BY_PLACE.key(
+                batchId, sent.origin().place(), sent.digest(), sent.origin().path(), member.run()));
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {
@@ -132,9 +150,7 @@ public final class MemberTable {
     MemberRow old = MEMBERS.get(tx, batch.id(), member.run()).orElse(null);
     Optional.ofNullable(old).ifPresent(it -> unindex(tx, batch.id(), it));
     MEMBERS.put(tx, member, batch.id(), member.run());
-    if (member.sent().origin() instanceof UploadOrigin origin) {
-      BY_PLACE.put(tx, member.run(), placeKey(batch.id(), origin, member));
-    }
+    placeKey(batch.id(), member).ifPresent(key -> tx.write(key, CatalogCodec.write(member.run())));
     TagIndex.update(tx, member.run(), indexed(old), indexed(member));
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
   }
@@ -144,8 +160,27 @@ public final class MemberTable {
     long id = BatchTable.require(rows, batch).id();
     return KeptRuns.KEPT.has(rows, batch, run)
         || MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
-            && BatchTable.versions(rows, id)
-                .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
+            && wasAskedAll(rows, batch, run);
+  }
+
+  private static boolean wasAskedAll(Rows rows, String batch, String run) {
+    long id = BatchTable.require(rows, batch).id();
+    return BatchTable.versions(rows, id)
+        .allMatch(version -> ResultTable.RESULTS.has(rows, id, version, run));
+  }
+
+  /**
+   * Whether the member keeps the batch from passing, and nothing would without it. A twin leaves
+   * its results under its other name.
+   */
+  public static boolean wouldGoUnnoticed(Rows rows, String name, String run) {
+    BatchRow batch = BatchTable.require(rows, name);
+    Integer declared = batch.declared().runs().value();
+    return !batch.deleting()
+        && MEMBERS.has(rows, batch.id(), run)
+        && (declared == null || declared < batch.counts().stored() + batch.counts().expired())
+        && !Rejections.isTwin(rows, batch, run)
+        && (ResultTable.needsAttention(rows, name, run) || !isSettled(rows, name, run));
   }
 
   public static void expire(Transaction tx, String batch, String run) {
@@ -181,9 +216,7 @@ public final class MemberTable {
     if (member.expired()) {
       ExpiredMembers.remove(tx, batchId, member.run());
     }
-    if (member.sent().origin() instanceof UploadOrigin origin) {
-      BY_PLACE.delete(tx, placeKey(batchId, origin, member));
-    }
+    placeKey(batchId, member).ifPresent(key -> tx.write(key, null));
   }
 
   private static Tags indexed(MemberRow member) {

@@ -19,7 +19,12 @@ public record Reject(
     implements Command<Void> {
   @Override
   public Void apply(Transaction tx) {
-    long id = BatchTable.open(tx, call, batch, time).id();
+    BatchRow row = BatchTable.open(tx, call, batch, time);
+    if (run != null && Rejections.isOfFolder(run) && row.declared().runs().value() != null) {
+      return null; // The batch is short without those runs, and a retry may send them from
+      // anywhere.
+    }
+    long id = row.id();
     Optional<MemberRow> member =
         Optional.ofNullable(run).flatMap(name -> MemberTable.MEMBERS.get(tx, id, name));
     String label = run == null ? Rejections.ofLogs(receivedHash) : run;

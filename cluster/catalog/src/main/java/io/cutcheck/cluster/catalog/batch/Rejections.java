@@ -3,6 +3,7 @@ package io.cutcheck.cluster.catalog.batch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
@@ -25,6 +26,7 @@ public final class Rejections {
   public static final Table<Rejection> REJECTIONS = new Table<>("rejection", Rejection.class);
 
   private static final int HASH_DIGITS = 16;
+  private static final String FOLDER = "folder+";
   private static final String LOST = "lost";
   private static final String TWICE = "+twice";
   private static final String EXPIRED = "+expired";
@@ -33,13 +35,22 @@ public final class Rejections {
   private static final int MOST_ORIGINS = 100;
 
   /** Stands for the origins beyond those. */
-  private static final UploadOrigin FURTHER = new UploadOrigin("", "", "");
+  private static final UploadOrigin FURTHER = new UploadOrigin("", "", "", "");
 
   private Rejections() {}
 
   /** The name of a rejection that goes by its tar. Nothing mends one whose tar was never read. */
   public static String ofLogs(String receivedHash) {
     return "logs+" + (receivedHash == null ? "unread" : receivedHash.substring(0, HASH_DIGITS));
+  }
+
+  /** The name of that for a folder which had no run. Any run from that folder mends it. */
+  public static String ofFolder(UploadOrigin origin) {
+    return FOLDER + origin.sender();
+  }
+
+  static boolean isOfFolder(String label) {
+    return label.startsWith(FOLDER);
   }
 
   static String again(String run) {
@@ -72,6 +83,7 @@ public final class Rejections {
     var own = List.of(upload.run(), again(upload.run()));
     var labels = new ArrayList<>(own);
     labels.add(ofLogs(upload.receivedHash()));
+    Optional.ofNullable(upload.call().origin()).map(Rejections::ofFolder).ifPresent(labels::add);
     Stream.concat(
             OtherNames.in(tx, REJECTIONS, batch, upload.run()),
             Optional.ofNullable(upload.call().origin()).map(UploadOrigin::name).stream())
@@ -190,10 +202,22 @@ public final class Rejections {
     add(tx, upload.batch(), upload.run() + TWICE, problem("twice", message), upload.time(), null);
   }
 
+  static boolean isTwin(Rows rows, BatchRow batch, String run) {
+    return batch.counts().rejected() > 0 && REJECTIONS.has(rows, batch.id(), run + TWICE);
+  }
+
   static void forgetTwin(Transaction tx, BatchRow batch, String run) {
-    if (batch.counts().rejected() > 0 && REJECTIONS.has(tx, batch.id(), run + TWICE)) {
+    if (isTwin(tx, batch, run)) {
       remove(tx, batch.name(), run + TWICE);
     }
+  }
+
+  /** For a member that had not passed, and that was deleted for another batch's sake, perhaps. */
+  public static void deleted(Transaction tx, String batch, String run, String time) {
+    String message =
+        "this shared run was deleted, and had not passed; upload a run of its name, or delete the"
+            + " batch";
+    add(tx, batch, run, problem("deleted", message), time, null);
   }
 
   public static void lost(Transaction tx, String batch, RunRow run) {

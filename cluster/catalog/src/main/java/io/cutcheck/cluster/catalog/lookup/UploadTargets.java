@@ -46,21 +46,17 @@ public record UploadTargets(
    * @param otherwise the free name that is to be used unless the upload is that run's very tar; or
    *     null
    * @param byTar the places of further tars that are stored already, by their hashes
-   * @param neighbours the batch's runs from the same place. The upload is one if it has its logs
+   * @param hasNeighbours whether the batch has runs from the same place, one of which the upload
+   *     may be
    */
   public record Place(
-      String name,
-      RunRow run,
-      String otherwise,
-      Map<String, Place> byTar,
-      List<RunRow> neighbours) {
+      String name, RunRow run, String otherwise, Map<String, Place> byTar, boolean hasNeighbours) {
     public Place {
       byTar = byTar == null ? Map.of() : byTar;
-      neighbours = neighbours == null ? List.of() : neighbours;
     }
 
     static Place of(Rows rows, String name) {
-      return new Place(name, RunTable.RUNS.get(rows, name).orElse(null), null, null, null);
+      return new Place(name, RunTable.RUNS.get(rows, name).orElse(null), null, null, false);
     }
 
     public boolean dependsOnTar() {
@@ -72,7 +68,7 @@ public record UploadTargets(
           hash,
           otherwise == null || run.facts().tar().hash().equals(hash)
               ? this
-              : new Place(otherwise, null, null, null, null));
+              : new Place(otherwise, null, null, null, false));
     }
   }
 
@@ -96,13 +92,8 @@ public record UploadTargets(
             && !KeptRuns.KEPT.has(rows, batch, name)) {
       return asked;
     }
-    List<RunRow> neighbours =
-        row.stream()
-            .flatMap(it -> MemberTable.from(rows, it.id(), origins.get(name)).stream())
-            .flatMap(member -> RunTable.find(rows, member.run(), member.runId()).stream())
-            .toList();
     if (!qualify) {
-      return new Place(name, asked.run, null, null, neighbours);
+      return asked;
     }
     if (row.flatMap(it -> OtherNames.longer(rows, MemberTable.MEMBERS, it, name).findFirst())
             .orElse(null)
@@ -110,8 +101,14 @@ public record UploadTargets(
       return Place.of(rows, qualified);
     }
     var byTar = new HashMap<String, Place>();
-    return new Place(
-        name, asked.run, asked.run == null ? null : freeName(rows, name, byTar), byTar, neighbours);
+    boolean hasNeighbours =
+        row.filter(it -> MemberTable.hasAnyFrom(rows, it.id(), origins.get(name))).isPresent();
+    String free = asked.run == null ? null : freeName(rows, name, byTar);
+    // A fixed seed gives the same logs every night, and each night's upload keeps them from
+    // expiring.
+    return free != null && !asked.run.hasRoomFor(batch)
+        ? new Place(free, null, null, byTar, hasNeighbours)
+        : new Place(name, asked.run, free, byTar, hasNeighbours);
   }
 
   /**

@@ -3,8 +3,11 @@ package io.cutcheck.cluster.catalog.run;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
+import java.time.Instant;
 import java.util.List;
 
 /** Removes a run with its verdicts, pinned or expired or not. Answers whether there was one. */
@@ -20,11 +23,20 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
         exists,
         "the run " + run);
     call.giveUp(tx, RunTable.RUNS.key(run), exists, "the run " + run);
+    List<String> batches = old == null ? expiredIn : old.batches();
+    // The call names no batch, so it speaks only for one that has the run to itself.
+    List<String> deprived =
+        batches.stream()
+            .filter(batch -> batches.size() > 1 || !call.mayChange(tx, batch))
+            .filter(batch -> MemberTable.wouldGoUnnoticed(tx, batch, run))
+            .toList();
     if (old == null) {
       RunTable.deleteFrom(tx, expiredIn, run);
     } else {
       RunTable.delete(tx, old);
     }
+    String time = Instant.ofEpochSecond(call.epochSeconds()).toString();
+    deprived.forEach(batch -> Rejections.deleted(tx, batch, run, time));
     if (exists) {
       AuditTrail.note(tx, call, "delete run", run);
     }

@@ -28,6 +28,8 @@ public record RunRow(
     Setting<Boolean> pin,
     Tags tags,
     List<String> batches) {
+  static final int MOST_BATCHES = 100;
+
   public RunRow {
     batches = List.copyOf(batches);
   }
@@ -38,6 +40,10 @@ public record RunRow(
 
   public boolean isLost() {
     return logs == null;
+  }
+
+  public boolean hasRoomFor(String batch) {
+    return batches.size() < MOST_BATCHES || batches.contains(batch);
   }
 
   /** The last block in which a client set anything of it. */

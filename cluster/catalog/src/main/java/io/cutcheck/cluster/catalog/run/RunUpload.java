@@ -15,6 +15,7 @@ import java.util.Map;
  * @param logs a slice of the command's file. Null for a repeat, unless the stored logs are lost
  * @param facts null if the logs are
  * @param receivedHash that of the tar as the client sent it, by which it mends rejections
+ * @param digest that of the logs, whatever their tar. Null without a batch, or from a node of 3.0
  * @param time of day, for people only
  * @param batch or null
  * @param suite or null
@@ -34,4 +35,37 @@ public record RunUpload(
     SuiteChoice suite,
     Map<String, String> tags,
     Map<String, String> manifestTags,
-    List<String> warnings) {}
+    List<String> warnings,
+    String digest) {
+  /** One whose logs are known only by their tar. */
+  public RunUpload(
+      Call call,
+      String run,
+      long nonce,
+      long sameAs,
+      FileSlice logs,
+      RunFacts facts,
+      String receivedHash,
+      String time,
+      String batch,
+      SuiteChoice suite,
+      Map<String, String> tags,
+      Map<String, String> manifestTags,
+      List<String> warnings) {
+    this(
+        call,
+        run,
+        nonce,
+        sameAs,
+        logs,
+        facts,
+        receivedHash,
+        time,
+        batch,
+        suite,
+        tags,
+        manifestTags,
+        warnings,
+        null);
+  }
+}

@@ -35,7 +35,6 @@ import java.util.stream.Stream;
  */
 public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolean begins)
     implements Command<List<UploadOutcome>> {
-  private static final int MOST_BATCHES_A_RUN = 100;
 
   public Upload(StoredFile file, String owner, List<RunUpload> runs) {
     this(file, owner, runs, false);
@@ -156,8 +155,8 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
   }
 
   private static Optional<String> limitPassed(RunRow old, RunRow run) {
-    return run.batches().size() > Math.max(MOST_BATCHES_A_RUN, old.batches().size())
-        ? Optional.of(run.name() + " is in " + MOST_BATCHES_A_RUN + " batches already")
+    return run.batches().size() > Math.max(RunRow.MOST_BATCHES, old.batches().size())
+        ? Optional.of(run.name() + " is in " + RunRow.MOST_BATCHES + " batches already")
         : run.tags().limitPassed(run.name(), old.tags());
   }
 
