@@ -641,3 +641,16 @@ So the rules on lost runs and jobs, which need those reads, failed. No verdict d
 - `tolerable_faults_stop_nothing` failed twice, for want of a run that was acknowledged and decided while one node was too old. The cores were overloaded then. That is not proved to be the cause.
 
 The audit must learn of the older engine and get its receiver, and then be run whole.
+
+### A night with a killed node
+
+Sixty full-size payments runs (`load-test --seed 77`) went to five nodes of two cores, on an idle machine. One node was killed after 25 checks. a69feb80 and 4a318f75 took turns, three times each.
+Every run was decided, and every verdict was the planted one.
+
+| median, and range | a69feb80 | 4a318f75 |
+| --- | --- | --- |
+| the night | 40.9 s (39.1 to 42.1) | 41.2 s (40.3 to 42.1) |
+| processor time, with the start and the client | 547 s (522 to 560) | 565 s (555 to 570) |
+| the longest wait of a run | 19.4 s (18.8 to 22.1) | 27.7 s (23.5 to 28.0) |
+
+So the checks of hashes and copies cost about 3% of processor time. The longer wait has not been traced.

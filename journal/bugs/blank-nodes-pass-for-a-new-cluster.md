@@ -1,6 +1,7 @@
 # blank-nodes-pass-for-a-new-cluster
 
-Status: open; no fix is possible
+Status: continued as [blank-nodes-found-a-second-cluster](blank-nodes-found-a-second-cluster.md). This file is about 2.1.
+Its state then: open; no fix is possible
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # The doubt about a night with an expired failure can be lost
 
-Status: open only in the cases under "What is left". WRONG: a false pass, of a night that is older than `--retention`.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): stored, not inferred. This file is about 2.1.
+Its state then: open only in the cases under "What is left". WRONG: a false pass, of a night that is older than `--retention`.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # Half a batch is shown if its deletion was cut off during an upgrade
 
-Status: open. An attempt has failed, and no rebuild can tell whether to delete the runs. It loses nothing, and the batch does not pass.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open. An attempt has failed, and no rebuild can tell whether to delete the runs. It loses nothing, and the batch does not pass.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A restored catalog is believed until a disk shows that it has lost something
 
-Status: open; no fix is possible that serves a sound cluster. WRONG until a node that knows is up. Nothing is lost.
+Status: continued as [old-keepers-serve-past-a-change-of-holders](old-keepers-serve-past-a-change-of-holders.md). This file is about 2.1.
+Its state then: open; no fix is possible that serves a sound cluster. WRONG until a node that knows is up. Nothing is lost.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A deleted run comes back after many first uploads and restores
 
-Status: open. WRONG, though far-fetched. P53, P84. No fix was tried.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: open. WRONG, though far-fetched. P53, P84. No fix was tried.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A 1.0 node can't read logs and suites in 2.0's forms
 
-Status: open. PROMISE. Nothing acknowledged is lost, no verdict is wrong, and it ends with the upgrade.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open. PROMISE. Nothing acknowledged is lost, no verdict is wrong, and it ends with the upgrade.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A restore can undo a tag or a joining that an older version has acknowledged
 
-Status: open. Two attempts have failed, and no complete fix is possible. A batch can pass without a run that it had.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open. Two attempts have failed, and no complete fix is possible. A batch can pass without a run that it had.
 
 ## How it showed
 

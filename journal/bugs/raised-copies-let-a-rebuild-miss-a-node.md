@@ -1,6 +1,7 @@
 # A rebuild went without the only copies if `--copies` was raised as the catalog was lost
 
-Status: fixed, but [open](#still-open) if the upgrade itself raises the copies. WRONG until the next rebuild, and it loses nothing.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: fixed, but [open](#still-open) if the upgrade itself raises the copies. WRONG until the next rebuild, and it loses nothing.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A rebuild reports a clash with a run that was deleted through a 1.0 node
 
-Status: open only where the catalog has no sign of the deleted run. It loses nothing, unless the operator deletes the current run.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open only where the catalog has no sign of the deleted run. It loses nothing, unless the operator deletes the current run.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A rebuild from a slow bucket misses the audit's ten minutes
 
-Status: open. It costs only time.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): the bucket has a log. This file is about 2.1.
+Its state then: open. It costs only time.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A rebuild brings back what a node of an older version has deleted
 
-Status: open. WRONG: an acknowledged deletion is undone. Nothing is lost.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open. WRONG: an acknowledged deletion is undone. Nothing is lost.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # Nodes that get other names as they are upgraded wait for their former selves
 
-Status: open. It costs availability and room on the disks, and loses nothing.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open. It costs availability and room on the disks, and loses nothing.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A night that was sent again got the rejection of its earlier deletion
 
-Status: open in all three ways. A fix of the first was undone. It fails a sound night, and passes none.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: open in all three ways. A fix of the first was undone. It fails a sound night, and passes none.
 
 ## How it showed
 

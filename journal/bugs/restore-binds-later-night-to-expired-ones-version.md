@@ -1,6 +1,7 @@
 # A restore gives a later night the version of an expired one of its name
 
-Status: open. WRONG. P60.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: open. WRONG. P60.
 
 ## How it showed
 

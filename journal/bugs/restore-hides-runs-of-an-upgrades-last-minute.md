@@ -1,6 +1,7 @@
 # A restore hid the runs of the minute after an upgrade
 
-Status: open for some uploads that a node of an older version has itself answered. Fixed for what an upgraded node answers, but for the rare cases below. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open for some uploads that a node of an older version has itself answered. Fixed for what an upgraded node answers, but for the rare cases below. WRONG until the rebuild, and a run whose name goes to other logs meanwhile does not come back.
 
 ## How it showed
 

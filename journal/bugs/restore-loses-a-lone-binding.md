@@ -1,6 +1,7 @@
 # After a restore, a batch's bare suite name passed to a later edit
 
-Status: fixed in part; the limits below are open. WRONG. P8, P60.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: fixed in part; the limits below are open. WRONG. P8, P60.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A cluster that keeps retiring nodes keeps all its notes of deletions
 
-Status: open
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: open
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A restarted node was not ready within two minutes
 
-Status: open on an overloaded cluster; it is rarer. It costs only time.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): nothing is merged, and a catalog that went back serves nothing. This file is about 2.1.
+Its state then: open on an overloaded cluster; it is rarer. It costs only time.
 
 ## How it showed
 

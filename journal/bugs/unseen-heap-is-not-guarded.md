@@ -1,6 +1,7 @@
 # The write token can fill the heap of a ZooKeeper server that no node measures
 
-Status: open
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): rows are on disk, and repair goes by file. This file is about 2.1.
+Its state then: open
 
 ## How it showed
 

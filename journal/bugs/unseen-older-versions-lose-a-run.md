@@ -1,6 +1,7 @@
 # After a restore, a run can be lost through nodes of an older version that nobody has seen
 
-Status: open; the first case is fixed in part, and an attempt at the second has failed. LOST DATA.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): no older node runs beside a new one. This file is about 2.1.
+Its state then: open; the first case is fixed in part, and an attempt at the second has failed. LOST DATA.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # A wrong clock changed the order of the nights
 
-Status: open only in the cases under "What is left", each of which needs a wrong clock and a rebuild. WRONG: a false pass of `--fail-on-new`.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): stored, not inferred. This file is about 2.1.
+Its state then: open only in the cases under "What is left", each of which needs a wrong clock and a rebuild. WRONG: a false pass of `--fail-on-new`.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # Lastingly wrong listings can hide what the index lacks
 
-Status: open for what older versions have stored, and for nodes that enrol at one moment. Fixed for late puts of heads and of the list of nodes, for late deletions, and for suites. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
+Status: [gone since 3.0](../one-history.md#what-became-of-21s-32-known-issues): the bucket has a log. This file is about 2.1.
+Its state then: open for what older versions have stored, and for nodes that enrol at one moment. Fixed for late puts of heads and of the list of nodes, for late deletions, and for suites. WRONG: a false pass, only after the catalog is lost or restored, and on a store that breaks what [promises.md](../../docs/promises.md#on-an-object-store) asks of it.
 
 ## How it showed
 
