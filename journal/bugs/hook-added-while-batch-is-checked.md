@@ -1,4 +1,4 @@
-# A first hook that is added while a full batch is checked gets no `batch.ended`
+# A hook that was added while a full batch was checked got no `batch.ended`
 
 ## Who found it
 
@@ -10,16 +10,16 @@ A batch had its declared size and a running search. A hook was added, and the se
 
 ## Cause
 
-`BatchEnds.await` is called only when the batch is sent something. Adding a hook watches no open batch.
+`BatchEnds.await` was called only when the batch was sent something. Adding a hook watched no open batch.
 
 ## Fix
 
-Open. None has been tried. Sending one of the batch's runs again before it ends brings the event.
+Adding a hook watches each batch that is still busy, and is full, stopped or gated.
 
 ## Test
 
-None in the repository yet.
+`BatchEndsTest.aHookThatIsAddedWhileTheBatchIsChecked`, whose three such cases failed before.
 
 ## Cost
 
-None.
+Adding a hook reads every batch's row and totals once, on the leader.

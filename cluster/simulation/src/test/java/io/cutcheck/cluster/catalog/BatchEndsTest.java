@@ -3,6 +3,9 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.batch.DeclareBatch;
+import io.cutcheck.cluster.catalog.batch.StopBatch;
+import io.cutcheck.cluster.catalog.gate.GateRow;
+import io.cutcheck.cluster.catalog.gate.RecordGate;
 import io.cutcheck.cluster.catalog.team.Announce;
 import io.cutcheck.cluster.catalog.team.BatchEnds;
 import io.cutcheck.cluster.catalog.team.HookEvent;
@@ -12,6 +15,8 @@ import io.cutcheck.cluster.common.Prefixes;
 import java.net.URI;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each hook that wants a batch's end is told of it once, whatever other hooks there are. */
 class BatchEndsTest {
@@ -38,6 +43,33 @@ class BatchEndsTest {
 
     assertThat(announce()).containsExactly("all 1", "main 1");
     assertThat(client.catalog.inspect(new BatchEnds(0)::read).ended()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full", "stopped", "gated", "read"})
+  void aHookThatIsAddedWhileTheBatchIsChecked(String state) {
+    client.send(client.upload("r", "b"));
+    long id = client.batch("b").orElseThrow().id();
+    var gate = new GateRow(null, null, "read".equals(state));
+    switch (state) {
+      case "full" -> client.run(new DeclareBatch(client.now(), "b", null, null, 1, ""));
+      case "stopped" -> client.run(new StopBatch(client.now(), "b"));
+      default -> client.run(new RecordGate(client.now(), "b", id, "s", gate, null));
+    }
+    add("all", null);
+    assertThat(announce()).containsExactly("all 0");
+
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+    assertThat(announce()).containsExactly(gate.readOnly() ? "all 0" : "all 1");
+  }
+
+  @Test
+  void butNoneThatIsAddedAfterItsEnd() {
+    client.run(new DeclareBatch(client.now(), "b", null, null, 1, ""));
+    client.run(client.reject("r", "b"));
+    add("all", null);
+
+    assertThat(announce()).containsExactly("all 0");
   }
 
   private void add(String name, String line) {

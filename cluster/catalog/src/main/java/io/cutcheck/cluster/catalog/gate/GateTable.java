@@ -23,6 +23,10 @@ public final class GateTable {
     return GATES.values(rows, batchId, suite).toList();
   }
 
+  public static boolean isGatedByWriter(Rows rows, long batchId) {
+    return GATES.values(rows, batchId).anyMatch(gate -> !gate.readOnly());
+  }
+
   static Key key(long batchId, String suite, boolean readOnly, String options) {
     return GATES.key(batchId, suite, readOnly ? "read" : "write", options);
   }

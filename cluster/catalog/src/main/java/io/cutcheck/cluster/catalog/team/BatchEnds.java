@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.batch.Totals;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.gate.GateTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -42,6 +43,18 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
     }
   }
 
+  /** For a new hook: watches the batches that may end with no further call to them. */
+  static void awaitBusy(Transaction tx) {
+    List<BatchRow> busy =
+        BatchTable.BATCHES.values(tx).filter(it -> !it.deleted() && !isIdle(tx, it)).toList();
+    for (BatchRow batch : busy) {
+      boolean gated = GateTable.isGatedByWriter(tx, batch.id());
+      if (gated || hasAllRuns(batch)) {
+        await(tx, batch, gated);
+      }
+    }
+  }
+
   /** The hooks that want its end, and have not had it. Where 3.0 has told any, it names none. */
   static List<HookRow> untold(Rows rows, BatchRow batch) {
     Predicate<String> isTold =
@@ -62,15 +75,17 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
     for (Table.Entry<Boolean> entry : awaited) {
       String name = BatchTable.BY_ID.get(rows, entry.number(0)).orElseThrow();
       BatchRow batch = BatchTable.BATCHES.get(rows, name).orElseThrow();
-      if (batch.order() == 0 && (entry.value() || hasAllRuns(batch))) {
-        List<Totals> totals = ResultTable.TOTALS.values(rows, batch.id()).toList();
-        boolean unasked = totals.isEmpty() && batch.counts().stored() > 0;
-        if (!unasked && totals.stream().noneMatch(BatchEnds::anyRunning)) {
-          ended.add(new Ended(batch, totals));
-        }
+      if ((entry.value() || hasAllRuns(batch)) && isIdle(rows, batch)) {
+        ended.add(new Ended(batch, ResultTable.TOTALS.values(rows, batch.id()).toList()));
       }
     }
     return new Page(ended, awaited.size() < PAGE ? 0 : awaited.getLast().number(0));
+  }
+
+  private static boolean isIdle(Rows rows, BatchRow batch) {
+    List<Totals> totals = ResultTable.TOTALS.values(rows, batch.id()).toList();
+    boolean unasked = totals.isEmpty() && batch.counts().stored() > 0;
+    return batch.order() == 0 && !unasked && totals.stream().noneMatch(BatchEnds::anyRunning);
   }
 
   private static boolean hasAllRuns(BatchRow batch) {

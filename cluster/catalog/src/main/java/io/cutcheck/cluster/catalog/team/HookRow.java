@@ -43,7 +43,11 @@ public record HookRow(
   public record Create(Call call, HookRow hook) implements Command<Creation> {
     @Override
     public Creation apply(Transaction tx) {
-      return ROWS.create(tx, call, hook.name, hook);
+      Creation creation = ROWS.create(tx, call, hook.name, hook);
+      if (creation == Creation.CREATED) {
+        BatchEnds.awaitBusy(tx);
+      }
+      return creation;
     }
   }
 
