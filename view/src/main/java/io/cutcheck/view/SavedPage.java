@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.cutcheck.check.CheckOptions;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
 /**
@@ -203,20 +205,21 @@ public final class SavedPage {
         saved.add(kept);
       }
     }
-    answers.putPOJO(
-        "without_logs",
-        saved.stream().filter(kept -> kept.logs().isEmpty()).map(it -> it.report().run()).toList());
+    ArrayNode withoutLogs = answers.putArray("without_logs");
     for (Kept kept : saved) {
-      draw(kept);
+      if (kept.logs().isEmpty() || !draw(kept)) {
+        withoutLogs.add(kept.report().run());
+      }
     }
     fullWindows.forEach(this::save);
     return PageAssets.savedDocument(JSON.writeValueAsString(answers));
   }
 
-  private void draw(Kept kept) throws IOException {
+  /** Returns false if that fails, as when the logs have changed. It must not cost the verdicts. */
+  private boolean draw(Kept kept) {
     List<Verdict> verdicts = kept.report().verdicts();
-    if (room <= 0 || kept.logs().isEmpty() || verdicts.stream().noneMatch(Verdict::isUnexpected)) {
-      return;
+    if (room <= 0 || verdicts.stream().noneMatch(Verdict::isUnexpected)) {
+      return true;
     }
     try {
       Trace trace = Traces.read(kept.logs().get(), limits);
@@ -248,8 +251,11 @@ public final class SavedPage {
           }
         }
       }
-    } catch (RejectedRun e) {
-      throw new IOException("the logs of " + kept.report().run() + " can't be read again", e);
+      return true;
+    } catch (CancellationException e) {
+      throw e;
+    } catch (IOException | RejectedRun | RuntimeException _) {
+      return false;
     }
   }
 

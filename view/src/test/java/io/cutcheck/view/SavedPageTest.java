@@ -10,11 +10,16 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavedPageTest {
   @Test
@@ -58,6 +63,29 @@ class SavedPageTest {
     }
 
     assertThat(page.html()).contains("report/run (4)", "report/run (2) (2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deleted", "no JSON\n", "{}\n"})
+  void logsThatHaveChangedCostOnlyTheirOwnDiagrams(String later, @TempDir Path folder)
+      throws Exception {
+    Suite suite = Suite.parse("[q]\nquery = 'possibly any(p.x == 1 for p in procs)'\n");
+    String log = "{}\n{}\n{\"set\":{\"x\":1}}\n";
+    Path file = Files.createDirectory(folder.resolve("lost")).resolve("a.jsonl");
+    RunSource lost = RunSource.of(Files.writeString(file, log).getParent());
+    RunSource sound = RunSource.ofLogs("sound", Map.of("a.jsonl", log));
+    SavedPage page = new SavedPage(suite, Limits.DEFAULT);
+    page.add(report(lost, suite), Optional.of(lost));
+    page.add(report(sound, suite), Optional.of(sound));
+    if ("deleted".equals(later)) {
+      Files.delete(file);
+      Files.delete(file.getParent());
+    } else {
+      Files.writeString(file, later);
+    }
+
+    assertThat(page.html())
+        .contains("\"failed\":2", "report/lost", "\"without_logs\":[\"lost\"]", "diagram/sound/q");
   }
 
   private static Report report(RunSource run, Suite suite) throws Exception {

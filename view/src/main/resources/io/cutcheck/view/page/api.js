@@ -63,7 +63,7 @@ export async function load(url, { key, signal } = {}) {
 function whyNotSaved(key) {
   if (!key) return 'That is on the cluster, and not in this saved page.';
   if (key.startsWith('diagram/') && saved.without_logs.some((run) => key.startsWith(`diagram/${run}/`))) {
-    return 'This page was saved without the logs of this run, so it has no diagrams of it.';
+    return 'This page was saved without the logs of this run, or they could not be drawn, so it has no diagrams of it.';
   }
   return 'To stay small, this saved page has the reports of only some runs, and the diagrams of only some failures.';
 }
