@@ -223,7 +223,7 @@ class NamedTokensTest {
 
     Path asked =
         Files.writeString(
-            folder.resolve("asked-secret1234.toml"), "[query]\nquery = 'possibly true'");
+            folder.resolve("secret.asked-baud1n8rinqr.toml"), "[query]\nquery = 'possibly true'");
     secret.command("submit", "--wait", "--batch=mixed-1", "--suite", asked);
     assertThat(read("/v1/batches/mixed-1", token).get("suites"))
         .map(JsonNode::asText)

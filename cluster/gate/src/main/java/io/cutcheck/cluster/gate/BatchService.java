@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.gate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -9,6 +11,7 @@ import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
+import io.cutcheck.cluster.catalog.lookup.SuiteByName;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Prefixes;
@@ -20,13 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The module's entry point: what batches have, what they declare, and their nights. */
 public final class BatchService {
-  /** The page names a suite after a hash of its text, and calls its one question "query". */
-  private static final Pattern ASKED_ON_THE_PAGE = Pattern.compile("(.*\\.)?asked-[0-9a-z]{8,13}");
+  private static final long FNV_OFFSET = 0xcbf29ce484222325L;
+  private static final long FNV_PRIME = 0x100000001b3L;
 
   /**
    * A batch at a glance. What it has not declared is null, and so is the shortfall of a whole one.
@@ -174,9 +176,7 @@ public final class BatchService {
   private List<String> exploratory(BatchHead head) throws Unavailable, InterruptedException {
     var found = new ArrayList<String>();
     for (BatchHead.Version version : head.versions()) {
-      if (ASKED_ON_THE_PAGE.matcher(version.suite()).matches()
-          && suites.suite(version.exact()).questions().stream()
-              .allMatch(it -> "query".equals(it.name()))
+      if (isFromThePage(version)
           && catalog
               .readRecent(new ReadRecords(version.suite(), null, head.row().id()))
               .gates()
@@ -185,6 +185,20 @@ public final class BatchService {
       }
     }
     return found.size() < head.versions().size() ? found : List.of();
+  }
+
+  /** The page names a suite after the FNV-1a hash of its text, as nobody does by accident. */
+  private boolean isFromThePage(BatchHead.Version version) throws Unavailable {
+    String name = version.suite().substring(version.suite().lastIndexOf('.') + 1);
+    if (!name.startsWith("asked-")) {
+      return false;
+    }
+    long hash = FNV_OFFSET;
+    for (byte it :
+        catalog.readRecent(new SuiteByName(version.exact())).orElse("").getBytes(UTF_8)) {
+      hash = (hash ^ Byte.toUnsignedLong(it)) * FNV_PRIME;
+    }
+    return name.equals("asked-" + Long.toUnsignedString(hash, Character.MAX_RADIX));
   }
 
   /** It names so many runs for each query and status. */

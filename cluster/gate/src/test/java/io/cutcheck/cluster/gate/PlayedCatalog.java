@@ -55,10 +55,16 @@ final class PlayedCatalog {
 
   /** Further runs are asked this version of "s". */
   void use(String text) {
+    version = store("s", text);
+  }
+
+  /** Returns the exact name of that draft. */
+  String store(String name, String text) {
     try {
-      var store = new StoreSuite(now(), StoreSuite.Mode.DRAFT, "s", text, 2, 1 << 20);
-      version = catalog.execute(store).orElseThrow().version();
-      suites.put(version, Suite.parse(text));
+      var store = new StoreSuite(now(), StoreSuite.Mode.DRAFT, name, text, 2, 1 << 20);
+      String exact = catalog.execute(store).orElseThrow().version();
+      suites.put(exact, Suite.parse(text));
+      return exact;
     } catch (Unavailable | SuiteError e) {
       throw new AssertionError(e);
     }
