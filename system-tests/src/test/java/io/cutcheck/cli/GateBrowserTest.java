@@ -194,8 +194,14 @@ class GateBrowserTest {
     }
 
     open("runs/hard");
-    // Another spelling, lest it go on from the suite's search and spend its own budget at once.
-    ask("possibly (sum(p.x for p in procs) + 1) % 101 == 17");
+    // The page names no budget, and the usual one can run out before a slow browser has cancelled.
+    browser.evaluate(
+        """
+        void (window.fetch = (send => (url, call) => send(url, url.includes('/queries?')
+            ? {...call, body: JSON.stringify({...JSON.parse(call.body), budget: 1e15})}
+            : call))(window.fetch))
+        """);
+    ask(ENDLESS);
     browser.awaitText(".heading .badge", "running");
     browser.find(".work button").click();
     browser.awaitText(".heading .badge", "cancelled");
