@@ -13,8 +13,11 @@ import java.util.Map;
  * a node can keep those of all its nights. It does not change once all runs are added.
  */
 public final class NightFailures {
-  /** Beyond this many, the further keys of a question count as one. */
-  private static final int MOST_FINGERPRINTS = 2048;
+  /** Beyond this many, the further keys of a question count as one, which nothing excuses. */
+  private static final int MOST_FINGERPRINTS = 8192;
+
+  /** Only so many are compared with their runs' other failures, which takes most of the memory. */
+  private static final int MOST_COMPARED = 2048;
 
   private static final int FEWEST_RUNS = 3;
 
@@ -32,7 +35,10 @@ public final class NightFailures {
     /** By another question and a likeness, in how many of these runs that fails too, so alike. */
     private final Map<String, int[]> alike = new HashMap<>();
 
-    Occurrences(String example, String suite) {
+    private final boolean isCompared;
+
+    Occurrences(String example, String suite, boolean isCompared) {
+      this.isCompared = isCompared;
       this.suite = suite;
       this.example = example;
     }
@@ -72,9 +78,11 @@ public final class NightFailures {
         print = print.withOtherReasons();
       }
       String version = versions.getOrDefault(failure.fingerprint, suite);
-      Occurrences found = failures.computeIfAbsent(print, _ -> new Occurrences(run, version));
+      boolean hasRoom = failures.size() < MOST_COMPARED;
+      Occurrences found =
+          failures.computeIfAbsent(print, _ -> new Occurrences(run, version, hasRoom));
       found.runs.set(runs);
-      for (Failure other : ofRun) {
+      for (Failure other : found.isCompared ? ofRun : List.<Failure>of()) {
         int[] counts =
             found.alike.computeIfAbsent(
                 other.fingerprint.question(), _ -> new int[Likeness.values().length]);

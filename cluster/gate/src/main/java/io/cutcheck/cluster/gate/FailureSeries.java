@@ -69,6 +69,11 @@ final class FailureSeries {
         : Optional.of(News.ESCALATING).filter(_ -> surges(now));
   }
 
+  /** The most runs that had the failures on one night. */
+  int peak() {
+    return IntStream.range(0, size()).map(at -> night(at).failed()).max().orElse(0);
+  }
+
   /** Whether the line has been told of a rate far above this one, and is still there. */
   boolean hasOutgrown(Rate rate) {
     return !isEmpty() && night(spell).isFarAbove(rate) && night(size() - 1).isFarAbove(rate);
@@ -102,7 +107,7 @@ final class FailureSeries {
   }
 
   /** A return in a few runs may not tell, so each absence of the spell is judged again. */
-  private boolean isBack(Rate now) {
+  boolean isBack(Rate now) {
     long absences =
         IntStream.range(1, spell)
             .filter(at -> night(at - 1).failed() == 0 && night(at).failed() > 0 && !news.get(at))
@@ -118,6 +123,7 @@ final class FailureSeries {
         double chance = CHANCE_OF_ABSENCE / absences / absences;
         Rate before = sumsAtWorst.get(gone).minus(sumsAtWorst.get(spell));
         if (!now.isRare() && Math.pow(1 - before.share(), sum(gone, end).runs()) < chance
+            || sum(spell, gone).isUnlikelyBeside(sum(gone, end), chance)
             || isTooLong(gone, end, now, chance)) {
           return true;
         }

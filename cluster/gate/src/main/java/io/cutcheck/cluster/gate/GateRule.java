@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 
 /**
  * Decides which of a batch's failures are excused. A failure is <i>news</i> unless its own nights
@@ -18,6 +21,8 @@ import java.util.function.Predicate;
  * are also judged together, which can only add alarms.
  */
 final class GateRule {
+  private static final int RARER = 4;
+
   private final BatchFailures tonight;
   private final LineHistory line;
   private final LineHistory seen;
@@ -50,39 +55,72 @@ final class GateRule {
       }
     }
     prints.stream().map(Fingerprint::question).distinct().forEach(it -> judgeTogether(it, merges));
+    // What a night has beyond its limit may be anything.
+    for (Fingerprint print : prints) {
+      if (print.equals(print.withOtherReasons())) {
+        news.put(print, News.NEW);
+        muted.remove(print);
+        merged.remove(print);
+      }
+    }
   }
 
   private void judgeTogether(String question, Collection<Set<String>> merges) {
     var reported = new ArrayList<Fingerprint>();
     for (Set<Fingerprint> cohort : line.cohorts(question)) {
-      holdToLine(question, cohort);
+      holdToLine(question, cohort, News.BACK);
+      holdToLine(question, cohort, News.ESCALATING);
       reported.addAll(cohort);
+      // These may be late ways of an older bug. But the end of a later bug says nothing of them.
+      if (!tonights(cohort).isEmpty()) {
+        holdToLine(question, reported, News.BACK);
+      }
     }
-    holdToLine(question, reported);
+    for (List<Fingerprint> some : withRarer(reported, it -> line.of(it).peak())) {
+      holdToLine(question, some, News.ESCALATING);
+    }
     for (List<Fingerprint> ofOneMute : mutes.of(question)) {
-      List<Fingerprint> quiet = ofOneMute.stream().filter(it -> !isAlarming(it)).toList();
-      if (quiet.size() > 1) {
-        holdToMute(quiet, line.of(question, quiet), seen.of(question, quiet));
+      for (List<Fingerprint> some : withRarer(ofOneMute, it -> mutes.rate(List.of(it)).failed())) {
+        List<Fingerprint> quiet = some.stream().filter(it -> !isAlarming(it)).toList();
+        if (quiet.size() > 1) {
+          holdToMute(quiet, line.of(question, quiet), seen.of(question, quiet));
+        }
       }
     }
     merges.forEach(ids -> holdToMerge(question, reported, ids));
   }
 
+  /**
+   * All of them, and then those with under 4 runs, under 16, and so on. A common bug that fades
+   * would else hide a surge that is spread over rare ones.
+   */
+  private static Set<List<Fingerprint>> withRarer(
+      List<Fingerprint> prints, ToIntFunction<Fingerprint> runs) {
+    var groups = new LinkedHashSet<>(List.of(prints));
+    int most = prints.stream().mapToInt(runs).max().orElse(0);
+    LongStream.iterate(RARER, limit -> limit <= most, limit -> limit * RARER)
+        .mapToObj(limit -> prints.stream().filter(it -> runs.applyAsInt(it) < limit).toList())
+        .forEach(groups::add);
+    return groups;
+  }
+
   /** A muted failure brings no blame on others, but what only its mute excuses must be news. */
-  private void holdToLine(String question, Collection<Fingerprint> prints) {
-    holdToLine(question, prints.stream().filter(it -> !mutes.has(it)).toList(), _ -> true);
-    holdToLine(question, prints, mutes::has);
+  private void holdToLine(String question, Collection<Fingerprint> prints, News kind) {
+    holdToLine(question, prints.stream().filter(it -> !mutes.has(it)).toList(), kind, _ -> true);
+    holdToLine(question, prints, kind, mutes::has);
   }
 
   /** What is news by itself is left out, so that it does not bring blame on the others. */
   private void holdToLine(
-      String question, Collection<Fingerprint> prints, Predicate<Fingerprint> blamed) {
+      String question, Collection<Fingerprint> prints, News kind, Predicate<Fingerprint> blamed) {
     List<Fingerprint> quiet = prints.stream().filter(it -> !news.containsKey(it)).toList();
     List<Fingerprint> present = tonights(quiet).stream().filter(blamed).toList();
     if (quiet.size() > 1 && !present.isEmpty()) {
-      line.of(question, quiet)
-          .judge(tonight.rate(quiet))
-          .ifPresent(why -> present.forEach(print -> news.put(print, why)));
+      FailureSeries series = line.of(question, quiet);
+      Rate now = tonight.rate(quiet);
+      if (kind == News.BACK ? series.isBack(now) : series.surges(now)) {
+        present.forEach(print -> news.put(print, kind));
+      }
     }
   }
 
@@ -123,7 +161,7 @@ final class GateRule {
     }
   }
 
-  private List<Fingerprint> tonights(List<Fingerprint> prints) {
+  private List<Fingerprint> tonights(Collection<Fingerprint> prints) {
     return prints.stream().filter(print -> tonight.runs().count(print) > 0).toList();
   }
 

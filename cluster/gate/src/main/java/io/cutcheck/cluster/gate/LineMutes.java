@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.gate;
 
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
@@ -45,17 +44,12 @@ final class LineMutes {
   private Map<Fingerprint, Rate> ratesOf(IssueRow issue, String line, List<Night> nights) {
     List<MutedFailure> stored = issue.mute().value().failures();
     if (line != null && stored.stream().anyMatch(it -> line.equals(it.line()))) {
-      return asked(stored.stream().filter(it -> line.equals(it.line())).toList());
+      return asked(MuteRates.storedFor(line, issue, nights));
     }
     Map<Fingerprint, Rate> general =
         asked(stored.stream().filter(it -> it.line() == null).toList());
     List<MutedFailure> ofLine =
-        MuteRates.measure(
-            line,
-            stored,
-            nights.stream()
-                .filter(night -> ClusterState.blockOf(night.batchId()) <= issue.mute().at())
-                .toList());
+        MuteRates.measure(line, stored, MuteRates.beforeMute(issue, nights));
     if (ofLine.isEmpty()) {
       // The issue has reached the line since, and is held to the rate with which it came.
       asked(MuteRates.firstSeen(stored, nights))

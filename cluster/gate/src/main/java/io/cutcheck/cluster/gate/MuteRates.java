@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.issues.Fingerprint;
@@ -116,6 +118,24 @@ final class MuteRates {
       ways.removeAll(sample.failed.keySet());
     }
     return found;
+  }
+
+  /**
+   * A line's stored rates. That of a wording which the line has had only since the mute was a
+   * guess, and is held to the first night's.
+   */
+  static List<MutedFailure> storedFor(String line, IssueRow issue, List<Night> nights) {
+    List<MutedFailure> own =
+        issue.mute().value().failures().stream().filter(it -> line.equals(it.line())).toList();
+    List<MutedFailure> since = firstSeen(own, nights);
+    since.removeAll(Set.copyOf(firstSeen(own, beforeMute(issue, nights))));
+    return adjusted(own, since, Rate.LOWEST_FIRST.reversed());
+  }
+
+  static List<Night> beforeMute(IssueRow issue, List<Night> nights) {
+    return nights.stream()
+        .filter(night -> ClusterState.blockOf(night.batchId()) <= issue.mute().at())
+        .toList();
   }
 
   /** The first few together, up to one that is plainly of another rate. */

@@ -37,7 +37,12 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
     lines.forEach(
         (line, nights) -> {
           List<MutedFailure> own = MuteRates.measure(line, failures, nights);
-          rated.addAll(renewed(line, withRewordings(own, failures, nights), old));
+          List<MutedFailure> before =
+              listing.known().muted().stream()
+                  .filter(it -> it.id().equals(issue))
+                  .flatMap(it -> MuteRates.storedFor(line, it, nights).stream())
+                  .toList();
+          rated.addAll(renewed(line, withRewordings(own, failures, nights), before));
         });
     // A node of 3.0 knows of no lines here, and takes the first.
     rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
@@ -57,10 +62,13 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
         Rate.LOWEST_FIRST.reversed());
   }
 
-  /** A wording that the line was never asked gets the rates of the one that it was asked last. */
-  private static List<MutedFailure> withRewordings(
+  /**
+   * A wording that the line was never asked gets the rates of the one that it was asked last, or
+   * those that it has had elsewhere if they are lower.
+   */
+  private List<MutedFailure> withRewordings(
       List<MutedFailure> own, List<MutedFailure> failures, List<Night> nights) {
-    var all = new ArrayList<>(own);
+    var reworded = new ArrayList<MutedFailure>();
     for (MutedFailure had : own) {
       List<String> asked =
           nights.stream()
@@ -76,8 +84,11 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
               it ->
                   new MutedFailure(
                       it.question(), it.wording(), it.key(), had.failed(), had.runs(), had.line()))
-          .forEach(all::add);
+          .forEach(reworded::add);
     }
+    List<MutedFailure> elsewhere = MuteRates.measure(null, reworded, batches(_ -> true));
+    var all = new ArrayList<>(own);
+    all.addAll(MuteRates.adjusted(reworded, elsewhere, Rate.LOWEST_FIRST.reversed()));
     return all;
   }
 

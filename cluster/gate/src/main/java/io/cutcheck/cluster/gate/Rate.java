@@ -36,9 +36,10 @@ record Rate(int failed, int runs) {
    * both: Fisher's exact test.
    */
   boolean isUnlikelyBeside(Rate other, double chance) {
-    return HypergeometricDistribution.of(runs + other.runs, failed + other.failed, runs)
-            .survivalProbability(failed - 1)
-        < chance * (1 - ROUNDING);
+    var even = HypergeometricDistribution.of(runs + other.runs, failed + other.failed, runs);
+    // The tail's first term mostly settles it, at a fraction of the cost.
+    return even.probability(failed) < chance
+        && even.survivalProbability(failed - 1) < chance * (1 - ROUNDING);
   }
 
   Rate minus(Rate part) {

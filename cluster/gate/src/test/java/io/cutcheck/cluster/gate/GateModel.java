@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -21,6 +22,8 @@ import java.util.stream.Collectors;
  */
 record GateModel(
     List<Recorded> nights, List<Map<Fingerprint, ModelRate>> mutes, List<Set<Fingerprint>> merges) {
+  private static final List<Integer> LIMITS = List.of(Integer.MAX_VALUE, 4, 16, 64, 256);
+
   /** A batch. Its questions are the letters of {@code asked}. */
   record Sent(int runs, boolean whole, String asked, Map<Fingerprint, Integer> failing) {
     ModelRate rate(Collection<Fingerprint> prints) {
@@ -30,14 +33,15 @@ record GateModel(
 
   /**
    * The gate fails if any is {@code told}. What is neither that nor {@code old} is withheld, and
-   * shows a later surge unless the night {@code isRetried}.
+   * shows a later surge unless its question is {@code open} again.
    */
-  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old, boolean isRetried) {
-    /** For the next batch of its name, only the questions without news have reported anything. */
+  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old, List<String> open) {
+    /** For the next batch of its name, only the questions that passed have reported anything. */
     Recorded retried() {
-      Set<Fingerprint> news = where(batch.failing.keySet(), it -> !old.contains(it));
-      List<String> open = news.stream().map(Fingerprint::question).toList();
-      return new Recorded(batch, Set.of(), where(old, it -> !open.contains(it.question())), true);
+      var failed = new ArrayList<>(open);
+      told.forEach(it -> failed.add(it.question()));
+      return new Recorded(
+          batch, Set.of(), where(old, it -> !failed.contains(it.question())), failed);
     }
 
     boolean reports(Fingerprint print) {
@@ -56,29 +60,32 @@ record GateModel(
         now,
         where(all, it -> news.contains(it) && !excused.contains(it)),
         where(all, it -> !news.contains(it)),
-        false);
+        List.of());
   }
 
   private void judge(Sent now, String question, Set<Fingerprint> news, Set<Fingerprint> excused) {
     Predicate<Fingerprint> ours = it -> it.question().equals(question);
-    Predicate<Fingerprint> unmuted = it -> mutes.stream().noneMatch(mute -> mute.containsKey(it));
+    Predicate<Fingerprint> unmuted = it -> !isMuted(it);
     Predicate<Fingerprint> reported = it -> nights.stream().anyMatch(night -> night.reports(it));
-    // Each fingerprint alone; then those that came on one night; then all of the question's.
+    // Each fingerprint alone; then those that came on one night, and with the older ones; then all
+    // of the question's, and its rarer ones.
     news.addAll(where(now.failing.keySet(), ours.and(it -> isNews(now, question, Set.of(it)))));
     var known = new HashSet<Fingerprint>();
-    var groups = new ArrayList<Set<Fingerprint>>();
     for (Recorded night : nights) {
-      groups.add(where(night.batch.failing.keySet(), ours.and(night::reports).and(known::add)));
-    }
-    groups.add(known);
-    for (Set<Fingerprint> group : groups) {
-      Set<Fingerprint> quiet = where(group, unmuted.and(it -> !news.contains(it)));
-      news.addAll(isNews(now, question, quiet) ? where(quiet, now.failing::containsKey) : Set.of());
-      Set<Fingerprint> withMuted = where(group, it -> !news.contains(it));
-      if (isNews(now, question, withMuted)) {
-        news.addAll(where(withMuted, unmuted.negate().and(now.failing::containsKey)));
+      Set<Fingerprint> first =
+          where(night.batch.failing.keySet(), ours.and(night::reports).and(known::add));
+      holdToLine(now, question, first, ModelSeries::isBack, news);
+      holdToLine(now, question, first, ModelSeries::surges, news);
+      if (now.rate(first).failed() > 0) {
+        holdToLine(now, question, known, ModelSeries::isBack, news);
       }
     }
+    for (int limit : LIMITS) {
+      Predicate<Fingerprint> rare =
+          it -> nights.stream().allMatch(n -> !n.reports(it) || n.batch.failing.get(it) < limit);
+      holdToLine(now, question, where(known, rare), ModelSeries::surges, news);
+    }
+
     var rates = new HashMap<Fingerprint, ModelRate>();
     mutes.forEach(rates::putAll);
     Set<Fingerprint> muted = where(rates.keySet(), ours);
@@ -88,14 +95,37 @@ record GateModel(
     mutes.forEach(mute -> mutedGroups.add(where(mute.keySet(), ours)));
     mutedGroups.add(muted);
     for (Set<Fingerprint> group : mutedGroups) {
-      Set<Fingerprint> quiet = where(group, it -> excused.contains(it) || !news.contains(it));
-      holdToMute(now, question, quiet, rates, news, excused);
+      for (int limit : LIMITS) {
+        Set<Fingerprint> rare = where(group, it -> rates.get(it).failed() < limit);
+        Set<Fingerprint> quiet = where(rare, it -> excused.contains(it) || !news.contains(it));
+        holdToMute(now, question, quiet, rates, news, excused);
+      }
     }
     for (Set<Fingerprint> merge : merges) {
       Set<Fingerprint> its = where(merge, ours.and(reported.or(unmuted)));
       boolean accuses = series(question, its, true).isNews(now.rate(its));
       excused.addAll(
           accuses || isNews(now, question, its) ? Set.of() : where(its, reported.negate()));
+    }
+  }
+
+  private boolean isMuted(Fingerprint print) {
+    return mutes.stream().anyMatch(mute -> mute.containsKey(print));
+  }
+
+  private void holdToLine(
+      Sent now,
+      String question,
+      Set<Fingerprint> group,
+      BiPredicate<ModelSeries, ModelRate> isNews,
+      Set<Fingerprint> news) {
+    for (boolean withMuted : List.of(false, true)) {
+      Set<Fingerprint> quiet =
+          where(group, it -> !news.contains(it) && (withMuted || !isMuted(it)));
+      ModelRate rate = now.rate(quiet);
+      if (rate.failed() > 0 && isNews.test(series(question, quiet, false), rate)) {
+        news.addAll(where(quiet, it -> isMuted(it) == withMuted && now.failing.containsKey(it)));
+      }
     }
   }
 
@@ -127,7 +157,9 @@ record GateModel(
     for (Recorded night : nights) {
       ModelRate rate =
           night.batch.rate(
-              withWithheld && !night.isRetried ? prints : where(prints, night::reports));
+              withWithheld && !night.open.contains(question)
+                  ? prints
+                  : where(prints, night::reports));
       if (rate.failed() > 0) {
         boolean told = prints.stream().anyMatch(night.told::contains);
         series.addFailing(rate, told && (prints.size() == 1 || series.isNews(rate)));

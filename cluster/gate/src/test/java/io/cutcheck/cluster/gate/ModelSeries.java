@@ -55,7 +55,7 @@ final class ModelSeries {
             || now.failed() > 2 * nights.get(lastNews).failed());
   }
 
-  private boolean isBack(ModelRate now) {
+  boolean isBack(ModelRate now) {
     var all = new ArrayList<>(nights);
     all.add(now);
     int absences = skipsAtLastNews;
@@ -66,8 +66,9 @@ final class ModelSeries {
       absences++;
       double chance = 0.01 / absences / absences;
       ModelRate absent = sum(all.stream().skip(gone).takeWhile(it -> it.failed() == 0).toList());
-      if (!now.isRare()
-          && Math.pow(1 - sum(all.subList(lastNews, gone)).share(), absent.runs()) < chance) {
+      ModelRate before = sum(all.subList(lastNews, gone));
+      if (before.isUnlikelyBeside(absent, chance)
+          || !now.isRare() && Math.pow(1 - before.share(), absent.runs()) < chance) {
         return true;
       }
       for (int start = gone - 1; start >= 0 && all.get(start).failed() > 0; start--) {

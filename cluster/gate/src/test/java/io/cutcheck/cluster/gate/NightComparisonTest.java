@@ -86,14 +86,26 @@ class NightComparisonTest {
 
   @Test
   void aReturnThatWasTooRareToTellIsJudgedAgainUntilItRaisesAnAlarm() {
-    night(VOTES);
-    night();
+    alarms(5, 0);
     assertThat(alarms(1, 1, 10, 10)).containsExactly("back", "ongoing", "back!", "ongoing");
   }
 
   @Test
-  void anAbsenceThatWasExcusedIsStillJudgedAfterAnother() {
+  void oneRunTellsOfAReturnAfterAPlainFix() {
+    night(VOTES);
+    night();
+    assertThat(alarms(1, 1, 10, 10)).containsExactly("back!", "ongoing", "ongoing!", "ongoing");
+  }
+
+  @Test
+  void orAfterALongAbsence() {
     assertThat(alarms(3, 0, 0, 0, 0, 0, 0, 0, 1, 0, 4, 4).subList(8, 12))
+        .containsExactly("back!", "gone", "back", "ongoing");
+  }
+
+  @Test
+  void anAbsenceThatWasExcusedIsStillJudgedAfterAnother() {
+    assertThat(alarms(3, 0, 0, 1, 0, 4, 4).subList(3, 7))
         .containsExactly("back", "gone", "back!", "ongoing");
   }
 

@@ -87,6 +87,48 @@ class RegressionsTest {
     assertThat(gate(MAIN, 100, IntStream.generate(() -> 6).limit(10).toArray())).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orWhileACommonerBugOfItsQuestionFades(boolean isMuted) throws Exception {
+    gate(MAIN, 100, 40, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+    if (isMuted) {
+      mute(0);
+    }
+
+    assertThat(gate(PULL, 100, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)).isZero();
+    assertThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isOne();
+    assertThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "10, 1"})
+  void aRareBugIsBackInOneRunIfItHadPlainlyEnded(int cleanNights, int exit) throws Exception {
+    for (int failing : List.of(1, 2, 2, 3, 4, 0, 1)) {
+      gate(MAIN, 60, failing);
+    }
+    nights(cleanNights, 60);
+
+    assertThat(gate(MAIN, 60, 1)).isEqualTo(exit);
+  }
+
+  @Test
+  void butNoFlakyOneSinceALaterBugWasFixed() throws Exception {
+    gate(MAIN, 60, 1);
+    gate(MAIN, 60, 0, 30);
+    gate(MAIN, 60);
+
+    assertThat(gate(MAIN, 60, 1)).isZero();
+  }
+
+  @Test
+  void aBugIsBackInAWayThatItShowedLate() throws Exception {
+    gate(MAIN, 60, 30);
+    gate(MAIN, 60, 30, 1);
+    gate(MAIN, 60);
+
+    assertThat(gate(MAIN, 60, 0, 1)).isOne();
+  }
+
   @Test
   void aBugIsBackThoughAnotherOfItsIssueCameBackFirst() throws Exception {
     gate(MAIN, 40, 8, 8);
@@ -244,6 +286,36 @@ class RegressionsTest {
     gate(MAIN, 40, 20);
 
     assertThat(List.of(attempt(1), attempt(1), attempt(20))).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void andThatAMutedOneSurges() throws Exception {
+    gate(PULL, 40, 2);
+    mute(0);
+    for (int night = 0; night < 6; night++) {
+      assertThat(attempt(2)).isZero();
+    }
+
+    assertThat(List.of(attempt(10), attempt(10))).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0, false", "2, 4, false", "20, 4, false", "20, 4, true"})
+  void aNarrowedQuestionDoesNotKeepTheWideOnesMute(int inPull, int nights, boolean isMutedAgain)
+      throws Exception {
+    gate(MAIN, 40, 20);
+    mute(0);
+    played.use(PlayedCatalog.SUITE.replace("p.x", "p.x and p.y"));
+    gate(PULL, 40, inPull);
+    mute(0);
+    for (int night = 0; night < nights; night++) {
+      assertThat(gate(MAIN, 40, 2)).isZero();
+    }
+    if (isMutedAgain) {
+      mute(0);
+    }
+
+    assertThat(gate(MAIN, 40, 25)).isOne();
   }
 
   @Test

@@ -99,12 +99,12 @@ public record Night(
   }
 
   /**
-   * As a batch sees it that is sent in its place. The failures of each question that had news are
-   * withheld, and no news, so that they say nothing. Of a night of 3.0, all are.
+   * As a batch sees it that is sent in its place. The failures of each question that it failed on
+   * are withheld, and no news, so that they say nothing. Of a night of 3.0, all are.
    */
   Night asEarlierAttempt() {
     Set<String> open =
-        seen()
+        failures.stream()
             .filter(it -> it.news || withheld == null)
             .map(Reported::question)
             .collect(Collectors.toSet());
@@ -115,7 +115,12 @@ public record Night(
         whole,
         questions,
         failures.stream().filter(it -> !open.contains(it.question)).toList(),
-        seen().filter(it -> open.contains(it.question)).map(Reported::asNoNews).toList(),
+        Stream.concat(
+                seen().filter(it -> open.contains(it.question)).map(Reported::asNoNews),
+                Stream.ofNullable(withheld)
+                    .flatMap(List::stream)
+                    .filter(it -> !open.contains(it.question)))
+            .toList(),
         issueRuns);
   }
 
