@@ -20,7 +20,7 @@ Runs that were lost under 3.0, or in mid-upgrade, have no such row. A file in th
 
 ## Test
 
-`LostLogsTest`, on disks and in a bucket, which failed before. `RenamedDisksTest` now expects the run back, where it expected the copy to lie aside.
+`LostLogsTest`, on disks and in a bucket, which failed before. `RenamedDisksTest` now expects the run back, where it expected the copy to lie aside. On real nodes with one copy, four runs were lost by the drain of a dead node, and came back with their reports when it returned.
 
 ## Cost
 

@@ -155,8 +155,7 @@ final class BucketStore implements RunStore {
   @Override
   public void confirmTrace(FileSlice logs, HashedFile uploaded) throws IOException {
     FileName file = FileName.parse(logs.file());
-    StoreView view = viewOf(file);
-    FileRow row = view.file();
+    FileRow row = viewOf(file).file();
     if (row.blob().equals(uploaded.blob())) {
       // No delete has been sent for a key that is named.
       bucket.put(row.name(), uploaded.unchecked(), uploaded.blob());
@@ -165,10 +164,6 @@ final class BucketStore implements RunStore {
         throw replaced(file);
       }
     } else if (!files.hasSound(row)) {
-      // The other runs of a pack may be sound.
-      if (Slices.isWhole(logs)) {
-        catalog.execute(new LoseFile(row, view.stamp()));
-      }
       throw noSoundCopy(file);
     }
   }

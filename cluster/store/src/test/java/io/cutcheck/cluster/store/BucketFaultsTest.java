@@ -82,6 +82,33 @@ class BucketFaultsTest {
   }
 
   @Test
+  void anotherTarOfTheSameLogsDoesNotHastenTheirLoss() {
+    play(
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          FileSlice logs = run.row().orElseThrow().logs();
+          SimulatedNode node = cluster.node("n1");
+          RunStore store = stores.of(node);
+          stores.sleep(10);
+          byte[] sound = stores.bucket().objects().put(logs.file(), new byte[RunClient.BYTES]);
+          try (HashedFile other = store.scratch().write(out -> out.write(1))) {
+            assertThatThrownBy(
+                    () ->
+                        node.call(
+                            () -> {
+                              node.catalog().barrier();
+                              store.confirmTrace(logs, other);
+                              return null;
+                            }))
+                .isInstanceOf(Unavailable.class);
+          }
+          stores.bucket().objects().put(logs.file(), sound);
+
+          run.assertReadable();
+        });
+  }
+
+  @Test
   void anOutageShowsWithoutAnyUpload() {
     play(
         (cluster, stores) -> {
