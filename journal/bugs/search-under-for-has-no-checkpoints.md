@@ -16,7 +16,9 @@ Other nodes can't help with a part of a question, so parts ran on inline workers
 
 A part's search that passes 20 million steps starts again with the job's own workers, which save and resume it but invite nobody. Shorter ones, of which there may be thousands, never ask the catalog.
 
-Not fixed: finished bindings are not recorded, so one that took less than a checkpoint interval is done again, and the visit of cuts one by one has no checkpoint.
+Bindings that each took less than a checkpoint interval were still all searched again. Those that have held now share one more checkpoint (`FinishedParts`), with the steps that each took, so a budget runs out where it would have.
+
+Not fixed: each binding is planned again, and the visit of cuts one by one has no checkpoint.
 
 ## Test
 

@@ -3,15 +3,18 @@ package io.cutcheck.check;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class SearchedPartsTest {
   private final Map<Long, byte[]> saved = new HashMap<>();
   private int units;
+  private boolean savesOften;
 
   @Test
   void aLargerBudgetGoesOnWhereASmallerOneStopped() throws Exception {
@@ -48,6 +52,42 @@ class SearchedPartsTest {
     assertThat(units).isPositive().isLessThan(freshUnits);
   }
 
+  @Test
+  void shortPartsThatHaveEndedAreNotSearchedAgainAndChangeNoVerdict() throws Exception {
+    Map<String, String> logs = new HashMap<>();
+    for (int process = 0; process < 7; process++) {
+      logs.put(
+          "n" + process + ".jsonl",
+          IntStream.of(1, 2, 3, 4)
+              .mapToObj("{\"set\":{\"x\":%d}}\n"::formatted)
+              .collect(joining()));
+      logs.put("k" + process + ".jsonl", "{\"init\":{\"goal\":%d}}\n".formatted(7 + process % 3));
+    }
+    var checker = new Checker(Traces.read(RunSource.ofLogs("run", logs)));
+    Question question =
+        Question.adHoc(
+            "for q in procs(\"k*\"): definitely (sum(p.x for p in procs(\"n*\")) + 1) // 2 % 50 =="
+                + " q.goal");
+    var work = new AtomicLong();
+    CheckOptions plain = CheckOptions.DEFAULT.withCertify(false);
+    CheckOptions options = plain.withWorkers(this::session).withSafePoint(work::incrementAndGet);
+    savesOften = true;
+    checker.check(question, plain); // So that both find the same indexes built.
+
+    Verdict fresh = checker.check(question, options);
+    long freshWork = work.getAndSet(0);
+    Verdict resumed = checker.check(question, options);
+
+    assertThat(resumed.withoutStats())
+        .isEqualTo(fresh.withoutStats())
+        .returns(Status.HELD, Verdict::status);
+    assertThat(work).hasValueLessThan(freshWork);
+    Question poorer = question.withBudget(40_000_000);
+    assertThat(checker.check(poorer, options).withoutStats())
+        .isEqualTo(checker.check(poorer, plain).withoutStats())
+        .returns(Status.INCOMPLETE, Verdict::status);
+  }
+
   private WorkerSession session(Workers.Task task) {
     return new WorkerSession() {
       @Override
@@ -59,6 +99,14 @@ class SearchedPartsTest {
       @Override
       public Optional<byte[]> checkpoint(long budget) {
         return Optional.ofNullable(saved.get(task.fingerprint()));
+      }
+
+      @Override
+      public void passed(
+          Supplier<SearchProgress> progress, Supplier<Optional<Checkpoint>> checkpoint) {
+        if (savesOften) {
+          suspend(checkpoint);
+        }
       }
 
       @Override

@@ -83,9 +83,12 @@ public final class Detector {
   }
 
   public Decision decide(Query query, Budget budget, Workers workers) {
-    return query.hasTabularForm()
-        ? GraphSolver.decide(query, contextOf(budget, workers))
-        : byRules(query, budget, workers);
+    if (!query.hasTabularForm()) {
+      return byRules(query, budget, workers);
+    }
+    try (var parts = new PartSearch(workers)) {
+      return GraphSolver.decide(query, contextOf(budget, parts));
+    }
   }
 
   /**
@@ -125,12 +128,14 @@ public final class Detector {
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   WholeQueryAnswer judge(Query query, Budget budget, Workers workers) {
-    return query.predicate() instanceof Tabular.NotLinearizable form
-        ? RegisterSolver.decide(query, form, contextOf(budget, workers))
-        : EachBindingSolver.decide(query, contextOf(budget, workers));
+    try (var parts = new PartSearch(workers)) {
+      return query.predicate() instanceof Tabular.NotLinearizable form
+          ? RegisterSolver.decide(query, form, contextOf(budget, parts))
+          : EachBindingSolver.decide(query, contextOf(budget, parts));
+    }
   }
 
-  private GraphContext contextOf(Budget budget, Workers workers) {
+  private GraphContext contextOf(Budget budget, PartSearch parts) {
     return new GraphContext(
         order,
         indexes,
@@ -138,7 +143,7 @@ public final class Detector {
         budget,
         part -> {
           Plan plan = planner.plan(part, budget.planning());
-          return PartSearch.run(workers, its -> decisionOf(plan, part, budget, its));
+          return parts.run(its -> decisionOf(plan, part, budget, its));
         });
   }
 

@@ -9,10 +9,25 @@ import java.util.function.Supplier;
  * thousands of short ones, and a session on a cluster begins by asking for a checkpoint. So each is
  * first tried on this thread, and only a long one starts again with the workers.
  */
-public final class PartSearch {
-  private static final long STEPS_ALONE = 20_000_000;
+public final class PartSearch implements AutoCloseable {
+  static final long STEPS_ALONE = 20_000_000;
 
-  private PartSearch() {}
+  private final Workers workers;
+  private final FinishedParts finished;
+
+  /** For all the parts of one question. */
+  public PartSearch(Workers workers) {
+    this.workers = workers;
+    finished = new FinishedParts(workers);
+  }
+
+  private record PartWorkers(Workers sessions, Spill spill, Optional<FinishedParts> finishedParts)
+      implements Workers {
+    @Override
+    public WorkerSession openSession(Task task) {
+      return sessions.openSession(task);
+    }
+  }
 
   private static final class NeedsWorkers extends RuntimeException {}
 
@@ -49,13 +64,20 @@ public final class PartSearch {
   }
 
   /** The search may charge its budget only when it ends. */
-  public static <T> T run(Workers workers, Function<Workers, T> search) {
+  public <T> T run(Function<Workers, T> search) {
+    finished.next();
     Workers alone = FirstTry::new;
     Workers local = task -> workers.openSession(new PartTask(task));
     try {
-      return search.apply(alone.spillingTo(workers.spill()));
+      return search.apply(new PartWorkers(alone, workers.spill(), Optional.of(finished)));
     } catch (NeedsWorkers _) {
-      return search.apply(local.spillingTo(workers.spill()));
+      finished.open();
+      return search.apply(new PartWorkers(local, workers.spill(), Optional.of(finished)));
     }
+  }
+
+  @Override
+  public void close() {
+    finished.close();
   }
 }

@@ -89,6 +89,13 @@ public final class Search {
     Program program = whole.projected();
     long walking = stepsForWalking(whole, BEAM_EFFORT, budget);
     LevelSearch levels = new LevelSearch(program, budget - walking);
+    Optional<FinishedParts> parts = workers.finishedParts();
+    Optional<Long> known =
+        parts.flatMap(it -> it.stepsOf(levels)).filter(steps -> steps <= budget - walking);
+    if (known.isPresent()) {
+      given.chargeSearch(walking + known.get());
+      return unavoidable(order, whole, known.get());
+    }
     try (WorkerSession session = workers.openSession(levels)) {
       Optional<Supplier<Schedule>> walked =
           walking == 0 ? Optional.empty() : BeamSearch.avoid(program, walking);
@@ -98,18 +105,13 @@ public final class Search {
       LevelSearch.Result result = levels.search(session, workers.spill());
       given.chargeSearch(walking + levels.steps());
       return switch (result) {
-        case LevelSearch.Unavoidable _ ->
-            new Decision.Held(
-                METHOD,
-                WitnessSweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint()))
-                    .orElseThrow(),
-                Optional.of(
-                    new Derivation.SchedulesSearched(
-                        IntStream.range(0, order.events().processCount()).toArray(),
-                        levels.steps())),
-                List.of());
+        case LevelSearch.Unavoidable _ -> {
+          parts.ifPresent(it -> it.finish(levels, walking));
+          yield unavoidable(order, whole, levels.steps());
+        }
         case LevelSearch.Avoided avoided -> new Decision.Avoidable(METHOD, avoided.schedule());
         case LevelSearch.Stopped(int done, int all, long cuts, boolean isTooWide) -> {
+          parts.ifPresent(FinishedParts::suspend);
           Decision.Incomplete open =
               incomplete(
                   (double) done / all,
@@ -121,6 +123,16 @@ public final class Search {
         }
       };
     }
+  }
+
+  private static Decision unavoidable(EventOrder order, Program whole, long steps) {
+    return new Decision.Held(
+        METHOD,
+        WitnessSweeps.plain(whole, Meter.of(Long.MAX_VALUE, whole.safePoint())).orElseThrow(),
+        Optional.of(
+            new Derivation.SchedulesSearched(
+                IntStream.range(0, order.events().processCount()).toArray(), steps)),
+        List.of());
   }
 
   /** Counts of cuts and events would then include those of the clock's ticks, so none is shown. */

@@ -1,5 +1,7 @@
 package io.cutcheck.detect.search;
 
+import java.util.Optional;
+
 /** Runs the units of searches, on threads of this process or on other machines. */
 public interface Workers {
   /**
@@ -22,6 +24,11 @@ public interface Workers {
 
   default Spill spill() {
     return Spill.inMemory();
+  }
+
+  /** Empty unless the search is for a part of a question. */
+  default Optional<FinishedParts> finishedParts() {
+    return Optional.empty();
   }
 
   /** Each unit runs on the searching thread, when its outcome is wanted. */

@@ -183,7 +183,7 @@ public final class LevelSearch implements Workers.Task {
     return new Avoided(() -> FalseCutWalker.replay(program, risky, lanes));
   }
 
-  private SearchProgress progress() {
+  public SearchProgress progress() {
     return new SearchProgress(steps, BigInteger.valueOf(cuts), (double) level / last);
   }
 
