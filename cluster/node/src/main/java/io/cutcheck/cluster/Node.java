@@ -29,6 +29,7 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
+import io.cutcheck.cluster.store.AcknowledgingCatalog;
 import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.ForgottenFiles;
 import io.cutcheck.cluster.store.RunStore;
@@ -158,7 +159,11 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, services.endpoints());
-    TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
+    TeamRoutes.addTo(
+        routes,
+        new AcknowledgingCatalog(catalog, store),
+        tasks.clock(),
+        settings.place().credentials().isPresent());
     new DrainRoutes(
             new Drains(catalog, peers, () -> coordination.configuredServers().size()),
             log,
