@@ -22,7 +22,7 @@ Not fixed: each binding is planned again, and the visit of cuts one by one has n
 
 ## Test
 
-`SearchedPartsTest`, which failed before. On a real node, the search needed 27 of its 51 s after a kill at 60%.
+`SearchedPartsTest`, which failed before. On a real node, the search needed 27 of its 51 s after a kill at 60%. One of 40 short bindings needed 6 of its 12 s, where 3.0 needed 10 of 9.
 
 ## Cost
 
