@@ -2,6 +2,7 @@
 import argparse
 import contextlib
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -11,6 +12,7 @@ import ceph
 import clients
 import corpus
 import figures
+import hook_receiver
 import lab
 import next_version
 import teams
@@ -28,6 +30,10 @@ REFUSED_SECONDS = 15
 STEPS = """one_node_tried_and_taken_back all_but_one_upgraded newer_nodes_killed_in_turn older_node_paused last_node_upgraded
 older_node_returns older_keeper_returns all_taken_back blank_keeper catalog_lost""".split()
 MISHAPS = [step for step in STEPS if not step.endswith("_upgraded")]
+
+
+def _version(launcher: Path) -> str:
+    return subprocess.check_output([launcher, "--version"], text=True).split()[-1]
 
 
 class MixedLab(lab.Lab):
@@ -132,6 +138,7 @@ class Upgrade(RecoveryFaults):
 
     def last_node_upgraded(self, last: Machine) -> None:
         self._roll(last, self._newer)
+        self.lab.record.write(op="engine_change", end=now(), older=_version(self._older), newer=_version(self._newer))
         self._wait()
 
     def older_node_returns(self, last: Machine) -> None:
@@ -180,11 +187,13 @@ def run(options: argparse.Namespace) -> bool:
         log.write(op="strict", end=now())
         api = Api(Transport(hosts.credentials), runs, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, True)
-        team = teams.Teams(api, Api(Transport(hosts.credentials, "admin"), runs, log), hosts.urls, options.seed, load._retry)
-        if options.teams:
-            load.further = team.workloads()
+        admin = Api(Transport(hosts.credentials, "admin"), runs, log)
+        team, hook = teams.Teams(api, admin, hosts.urls, options.seed, load._retry), hook_receiver.HookReceiver(admin, hosts.urls)
         with contextlib.suppress(lab.Stuck):
             hosts.await_ready()
+            if options.teams:
+                hook.start()
+                load.further = team.workloads()
             operator = Upgrade(hosts, load, options.seed, newer, stand_in=not options.older)
             with load:
                 time.sleep(15)
@@ -193,6 +202,7 @@ def run(options: argparse.Namespace) -> bool:
         clients.close(api, hosts.urls, History(log.entries(), runs.samples), options.patience)
         if options.teams:
             team.close()
+            hook.await_deliveries()
     kept = figures.report([History(log.entries(), runs.samples)], timed=True)
     for machine in hosts.machines if kept else ():
         machine.scrap()

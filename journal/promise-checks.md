@@ -640,7 +640,7 @@ So the rules on lost runs and jobs, which need those reads, failed. No verdict d
 - One expects webhooks, for which this audit starts no receiver.
 - `tolerable_faults_stop_nothing` failed twice, for want of a run that was acknowledged and decided while one node was too old. The cores were overloaded then. That is not proved to be the cause.
 
-The audit must learn of the older engine and get its receiver, and then be run whole.
+The audit has since learnt of the older engine, and has got its receiver. It has not been run again.
 
 ### A night with a killed node
 
