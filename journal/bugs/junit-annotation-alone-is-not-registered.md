@@ -14,7 +14,8 @@ JUnit reads `@ExtendWith` only from a test's own method and its classes, so the 
 
 ## Fix
 
-None yet: the bug is open. It is loud, and never a pass. An annotation on the class or the test avoids it.
+None yet: the bug is open. It is loud, and never a pass. An annotation on the class or the test avoids it, as the guide says.
+The only other way in is JUnit's automatic detection of extensions. That is the user's setting: a library that turned it on would also start every other extension on the class path.
 
 ## Test
 

@@ -14,6 +14,12 @@ import pytest
 from .checking import CheckFailed, check
 from .run_log import RunLog
 
+_AROUND_METHODS = (
+    *("setup_method", "teardown_method", "setup_class", "teardown_class"),
+    *("setUp", "tearDown", "asyncSetUp", "asyncTearDown", "setUpClass", "tearDownClass"),
+)
+_AROUND_MODULES = "setup_module", "teardown_module", "setUpModule", "tearDownModule"
+
 
 def pytest_configure(config):
     config.addinivalue_line(
@@ -72,9 +78,9 @@ def _markers_around(item, request):
     """Those of what runs before or after the test, which pytest itself ignores."""
     if request is None:
         return
-    for name in "setup_method", "teardown_method", "setup_class", "teardown_class", "setUp", "tearDown", "setUpClass", "tearDownClass":
+    for name in _AROUND_METHODS:
         yield from _method_markers(item, name)
-    for name in "setup_module", "teardown_module", *(() if item.cls else ("setup_function", "teardown_function")):
+    for name in *_AROUND_MODULES, *(() if item.cls else ("setup_function", "teardown_function")):
         yield from _markers_of(getattr(item.module, name, None))
     for fixture in request._fixture_defs.values():
         yield from _markers_of(fixture.func)

@@ -267,3 +267,30 @@ def test_marks_around_a_test_are_checked_and_hide_no_other(pytester):
     result = pytester.runpytest()
     result.assert_outcomes(failed=4)
     result.stdout.fnmatch_lines(["*held, expected never_held*"] * 4)
+
+
+@pytest.mark.parametrize("marked", ["setUpModule", "TestLeases.asyncSetUp"])
+def test_a_marker_on_the_set_up_of_unittest_is_checked(pytester, marked):
+    pytester.makepyfile(
+        f"""
+        import unittest
+        import pytest
+
+        def setUpModule():
+            pass
+
+        class TestLeases(unittest.IsolatedAsyncioTestCase):
+            @pytest.fixture(autouse=True)
+            def logs(self, run_log):
+                self.run_log = run_log
+
+            async def asyncSetUp(self):
+                pass
+
+            async def test_it(self):
+                self.run_log.process("a").event(set=dict(x=1))
+
+        pytest.mark.cutcheck("possibly any(p.x == 1 for p in procs)")({marked})
+        """
+    )
+    pytester.runpytest().stdout.fnmatch_lines(["*held, expected never_held*"])

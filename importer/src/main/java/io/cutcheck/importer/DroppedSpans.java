@@ -15,7 +15,11 @@ import java.util.Set;
 final class DroppedSpans {
   private static final Set<String> COUNTERS =
       Set.of(
-          "processedSpans", "otel.sdk.processor.span.processed", "otel.sdk.exporter.span.exported");
+          "processedSpans",
+          "otel.sdk.processor.span.processed",
+          "otel.sdk.exporter.span.exported",
+          "otlp.exporter.exported",
+          "otel.sdk.span.started");
 
   private DroppedSpans() {}
 
@@ -60,13 +64,26 @@ final class DroppedSpans {
 
   private static boolean countsDrops(NumberDataPoint point) {
     return (point.getAsInt() > 0 || point.getAsDouble() > 0)
-        && point.getAttributesList().stream().anyMatch(DroppedSpans::meansDropped);
+        && point.getAttributesList().stream().anyMatch(DroppedSpans::meansDropped)
+        && point.getAttributesList().stream().noneMatch(DroppedSpans::isOfAnotherSignal);
   }
 
   private static boolean meansDropped(KeyValue attribute) {
-    return attribute.getKey().equals("error.type")
-        || attribute.getKey().equals("dropped")
-            && (attribute.getValue().getBoolValue()
-                || attribute.getValue().getStringValue().equals("true"));
+    String value =
+        attribute.getValue().hasBoolValue()
+            ? String.valueOf(attribute.getValue().getBoolValue())
+            : attribute.getValue().getStringValue();
+    return switch (attribute.getKey()) {
+      case "error.type" -> true;
+      case "dropped" -> "true".equals(value);
+      case "success" -> "false".equals(value);
+      case "otel.span.sampling_result" -> "DROP".equals(value) || "RECORD_ONLY".equals(value);
+      default -> false;
+    };
+  }
+
+  private static boolean isOfAnotherSignal(KeyValue attribute) {
+    return attribute.getKey().equals("type")
+        && Set.of("log", "metric").contains(attribute.getValue().getStringValue());
   }
 }

@@ -56,6 +56,8 @@ class OtlpDoubtsTest {
                 "web", timed("a", "", "1", 50, 90, "") + "," + timed("b", "a", "1", 10, 20, ""))),
         arguments(DoubtKind.LOST_EVENTS, "\0\0\2\0%-512s".formatted(SOUND) + "\0".repeat(4096)),
         arguments(DoubtKind.LOST_EVENTS, SOUND + processedSpans(true)),
+        arguments(DoubtKind.LOST_EVENTS, SOUND + failedExports("span")),
+        arguments(DoubtKind.LOST_EVENTS, SOUND + startedSpans("DROP")),
         arguments(
             DoubtKind.GUESSED_ORDER,
             export(
@@ -132,6 +134,8 @@ class OtlpDoubtsTest {
             SOUND,
             sampled("probabilistic", "1.0"),
             sampled("const", "1"),
+            SOUND + failedExports("log"),
+            SOUND + startedSpans("RECORD_AND_SAMPLE"),
             marked("SampleRate", "int", "1"),
             warnedByJaeger("clock skew adjustment disabled"),
             with("", "1", ",'traceState':'ot=p:0;r:9'"),
@@ -239,10 +243,25 @@ class OtlpDoubtsTest {
   }
 
   static String processedSpans(boolean dropped) {
+    return counter("processedSpans", pair("dropped", "bool", String.valueOf(dropped)));
+  }
+
+  private static String failedExports(String type) {
+    return counter(
+        "otlp.exporter.exported",
+        pair("type", "string", '"' + type + '"') + "," + pair("success", "bool", "false"));
+  }
+
+  private static String startedSpans(String result) {
+    return counter(
+        "otel.sdk.span.started", pair("otel.span.sampling_result", "string", '"' + result + '"'));
+  }
+
+  private static String counter(String name, String attributes) {
     return """
     {"resourceMetrics":[{"scopeMetrics":[{"scope":{"name":"sdk"},"metrics":[
-      {"name":"processedSpans","sum":{"dataPoints":[{"asInt":"442","attributes":[%s]}]}}]}]}]}
+      {"name":"%s","sum":{"dataPoints":[{"asInt":"442","attributes":[%s]}]}}]}]}]}
     """
-        .formatted(pair("dropped", "bool", String.valueOf(dropped)));
+        .formatted(name, attributes);
   }
 }

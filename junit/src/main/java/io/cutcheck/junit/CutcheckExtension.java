@@ -27,7 +27,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionConfigurationException;
@@ -55,6 +57,18 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
 
   @Override
   public void afterEach(ExtensionContext test) throws IOException, InterruptedException {
+    // That was meant for the test, which is over.
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      check(test);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private static void check(ExtensionContext test) throws IOException, InterruptedException {
     RunLog run = store(test).remove(RunLog.class, RunLog.class);
     if (run == null) {
       if (store(test).get(RunLog.class) != null) {
@@ -121,7 +135,8 @@ final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
     Set<AnnotatedElement> visited = new HashSet<>();
     for (Object instance : test.getRequiredTestInstances().getAllInstances()) {
       collect(instance.getClass(), visited, found);
-      for (Class<? extends Annotation> around : List.of(BeforeEach.class, AfterEach.class)) {
+      for (Class<? extends Annotation> around :
+          List.of(BeforeAll.class, BeforeEach.class, AfterEach.class, AfterAll.class)) {
         findAnnotatedMethods(instance.getClass(), around, TOP_DOWN)
             .forEach(method -> found.addAll(ofMethod(method, instance.getClass())));
       }

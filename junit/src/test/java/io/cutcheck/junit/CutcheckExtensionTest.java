@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,44 @@ class CutcheckExtensionTest {
     Map<String, String> outcomes = outcomes(run(AnnotatedElsewhere.class));
     assertThat(outcomes.get("inherits(RunLog)")).contains("x == 1", "x == 2");
     assertThat(outcomes.get("replaces(RunLog)")).contains("x == 1").doesNotContain("x == 2");
+  }
+
+  @Test
+  void aTestThatLeavesItsThreadInterruptedIsCheckedLikeAnyOther() {
+    Map<String, String> outcomes = outcomes(run(Interrupted.class));
+    assertThat(outcomes).containsEntry("sets 3", "passed");
+    assertThat(outcomes.get("sets 1")).contains("x == 1");
+  }
+
+  @Test
+  void anAnnotationOnTheSetUpOfAClassIsChecked() {
+    assertThat(outcomes(run(AnnotatedOnce.class)).get("sets(RunLog)")).contains("x == 2");
+  }
+
+  @NeverOne
+  static class Interrupted {
+    @ParameterizedTest(name = "sets {0}")
+    @ValueSource(ints = {1, 3})
+    void sets(int x, RunLog run) {
+      run.process("a").set("x", x);
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @NeverOne
+  static class AnnotatedOnce {
+    private static final AtomicInteger VALUE = new AtomicInteger();
+
+    @BeforeAll
+    @NeverTwo
+    static void start() {
+      VALUE.set(2);
+    }
+
+    @Test
+    void sets(RunLog run) {
+      run.process("a").set("x", VALUE.get());
+    }
   }
 
   @Test

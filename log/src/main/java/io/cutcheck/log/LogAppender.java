@@ -25,6 +25,10 @@ final class LogAppender {
   private final Object identity;
   private final StringBuilder text = new StringBuilder();
   private Throwable failure;
+
+  /** That of the file after this writer's last line, or 0 if it is to be looked up. */
+  private long length;
+
   private boolean marked;
   private boolean closed;
   private boolean runHasEnded;
@@ -51,7 +55,9 @@ final class LogAppender {
     text.setLength(0);
     MiniJsonWriter.write(line, text);
     try {
-      out.write(text.append('\n').toString().getBytes(UTF_8));
+      byte[] bytes = text.append('\n').toString().getBytes(UTF_8);
+      out.write(bytes);
+      length = length == 0 ? path.toFile().length() : length + bytes.length;
     } catch (IOException e) {
       throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
@@ -66,6 +72,7 @@ final class LogAppender {
     } catch (IOException e) {
       throw new UncheckedIOException(path + ": " + e.getMessage(), e);
     }
+    length = 0;
     append(line);
     markWhile(wasMarked);
   }
@@ -112,7 +119,10 @@ final class LogAppender {
     try (out) {
       requireComplete();
       if (wasOpen) {
-        append(lastLine);
+        // A log that another has resumed is for that one to end.
+        if (path.toFile().length() <= length) {
+          append(lastLine);
+        }
         if (!Objects.equals(identity, identityAt(path))) {
           throw new IllegalStateException(path + " was replaced while it was being written");
         }

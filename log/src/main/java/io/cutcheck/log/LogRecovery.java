@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Reads back a log, after the process that wrote it has ended or died. */
 final class LogRecovery {
@@ -23,8 +22,9 @@ final class LogRecovery {
 
   static long countEvents(Path log) throws IOException {
     removeTornLine(log);
-    try (Stream<String> lines = Files.lines(log)) {
-      return lines.filter(line -> !NO_EVENT.matcher(line).lookingAt()).count();
+    // Files.lines would fail on an interrupted thread.
+    try (BufferedReader text = Files.newBufferedReader(log)) {
+      return text.lines().filter(line -> !NO_EVENT.matcher(line).lookingAt()).count();
     }
   }
 

@@ -188,6 +188,17 @@ class ProcessLogTest {
   }
 
   @Test
+  void aLogThatItsRunHasOpenMayBeResumed() throws Exception {
+    try (RunLog run = RunLog.create(folder)) {
+      run.process("a").set("x", 1);
+      try (ProcessLog again = ProcessLog.resume(folder, "a", Map.of())) {
+        again.set("x", 2);
+      }
+    }
+    assertThat(Files.readAllLines(folder.resolve("a.jsonl"))).hasSize(5).endsWith("{\"end\":3}");
+  }
+
+  @Test
   void anEventMayBeEndedAfterALaterOne() {
     ProcessLog b = ProcessLog.open(folder, "b", Map.of());
     PendingEvent first = b.event().set("x", 1);
