@@ -66,7 +66,7 @@ record WholeQueryVerdict(
       Finding finding = certificate.finding();
       if (finding.isRefused()) {
         throw new Unconfirmed(question, outcome.method(), finding.note());
-      } else if (finding.isOpen() && outcome.anyWitness().isPresent()) {
+      } else if (outcome.anyWitness().filter(it -> leavesUnconfirmed(finding, it)).isPresent()) {
         return verdict.withOutcome(Checker.unconfirmedWitness(outcome.method(), budget));
       }
       verdict = options.certify() ? Certification.add(verdict, finding) : verdict;
@@ -84,6 +84,13 @@ record WholeQueryVerdict(
             new AnomalyReason(trace, question, answer.anomaly().get())
                 .about(outcome.anyWitness().orElseThrow().key().orElseThrow()))
         : verdict;
+  }
+
+  /** A key is confirmed only with its whole verdict, and a cut before the rest. */
+  private static boolean leavesUnconfirmed(Finding finding, Outcome.Witness witness) {
+    return witness.key().isPresent()
+        ? finding.isOpen()
+        : finding.level() == Finding.Level.UNDECIDED;
   }
 
   private static Outcome withoutSchedules(Outcome outcome) {

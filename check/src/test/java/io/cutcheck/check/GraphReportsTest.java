@@ -77,11 +77,10 @@ class GraphReportsTest {
   }
 
   @Test
-  void aForNamesItsAvoidableBindingAndHasNoWitness() {
+  void aForNamesItsAvoidableBindingOrHasAWitness() {
     assertThat(
             check("for k in keys(\"waits\"): definitely any(k in p.waits for p in procs)").toJson())
-        .contains("\"held\"")
-        .doesNotContain("witness");
+        .contains("\"held\"", "\"witness\":{\"cut\":{\"a\":1,\"b\":0}}");
     Verdict verdict = check("for k in keys(\"waits\"): definitely k in proc(\"a\").waits");
     assertThat(verdict.toJson())
         .contains("\"bindings\":[{\"name\":\"k\",\"kind\":\"key\",\"value\":\"\\\"t2\\\"\"}]");

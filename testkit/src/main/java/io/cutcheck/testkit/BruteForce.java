@@ -148,7 +148,9 @@ public final class BruteForce {
 
   /** Whether the cut is consistent and the predicate is true at it. */
   public boolean isWitness(Query query, int[] cut) {
-    return isConsistent(cut) && isTrue(query, cut);
+    List<Predicate<int[]>> conditions = conditionsOf(query);
+    return isConsistent(cut)
+        && (conditions.isEmpty() || conditions.stream().anyMatch(it -> it.test(cut)));
   }
 
   /** The value of a {@code highest} or a {@code lowest}. */
