@@ -23,6 +23,7 @@ final class MemoryAccount {
   private final AtomicLong pool;
   private final long limit;
   private long left;
+  private long spent;
 
   MemoryAccount(AtomicLong pool, long limit) {
     this.pool = pool;
@@ -31,9 +32,14 @@ final class MemoryAccount {
 
   void spend(long bytes) {
     left -= bytes;
+    spent += bytes;
     if (left < 0) {
       draw();
     }
+  }
+
+  long spent() {
+    return spent;
   }
 
   private void draw() {

@@ -29,6 +29,7 @@ public final class Trace {
   private final LineNumbers lineNumbers;
   private final boolean sealed;
   private final List<String> warnings;
+  private final long readingBytes;
   private final Optional<TickedOrder> ticked;
   private TimestampRanks timestampRanks;
 
@@ -46,7 +47,8 @@ public final class Trace {
       Strings strings,
       LineNumbers lineNumbers,
       boolean sealed,
-      List<String> warnings) {
+      List<String> warnings,
+      long readingBytes) {
     this.processNames = List.copyOf(processNames);
     this.events = events;
     this.messages = messages;
@@ -61,6 +63,7 @@ public final class Trace {
     this.lineNumbers = lineNumbers;
     this.sealed = sealed;
     this.warnings = List.copyOf(warnings);
+    this.readingBytes = readingBytes;
     this.ticked = Optional.empty();
   }
 
@@ -79,6 +82,7 @@ public final class Trace {
     this.lineNumbers = plain.lineNumbers;
     this.sealed = plain.sealed;
     this.warnings = plain.warnings;
+    this.readingBytes = plain.readingBytes;
     this.ticked = Optional.of(ticked);
   }
 
@@ -184,6 +188,14 @@ public final class Trace {
 
   public List<String> warnings() {
     return warnings;
+  }
+
+  /**
+   * What reading it has counted against {@link Limits#memoryBytes}. With message ids, which the
+   * trace does not keep, that is several times its size.
+   */
+  public long readingBytes() {
+    return readingBytes;
   }
 
   /** The heap that the trace takes, nearly; the same on every machine. */

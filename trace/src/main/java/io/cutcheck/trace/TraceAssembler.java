@@ -88,7 +88,8 @@ final class TraceAssembler {
         strings,
         lineNumbers,
         sealed,
-        allWarnings);
+        allWarnings,
+        parts.stream().mapToLong(part -> part.memory.spent()).sum());
   }
 
   /** For each name, what the parts have under it, in process order. */

@@ -98,7 +98,8 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         trace.processNames().size(),
         trace.events().count(),
         trace.memoryBytes(),
-        trace.sealed());
+        trace.sealed(),
+        trace.readingBytes());
   }
 
   RunUpload entry(

@@ -11,6 +11,9 @@ import io.cutcheck.cluster.catalog.cluster.Join;
 import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.net.URI;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,5 +86,17 @@ class UnequalNodesTest {
     client.run(new Leave("large", 1));
 
     assertThat(claim().owner()).isIn(Client.NODES);
+  }
+
+  @Test
+  void aNodeThatCouldHoldTheTraceButNotReadItDoesNotGetTheJob() {
+    Client.NODES.forEach(node -> announce(node, 2));
+    announce("large", 3);
+    RunRow run = client.stored("r").orElseThrow();
+    var facts = new RunFacts(run.facts().tar(), 1, 1, 1, true, 3);
+    client.catalog.commit(tx -> RunTable.put(tx, run, run.withLogs(run.logs(), facts)));
+
+    client.run(new AskCheck(client.now(), "r", "s"));
+    assertThat(claim().owner()).isEqualTo("large");
   }
 }

@@ -52,7 +52,7 @@ public final class Owners {
   private boolean isTooSmall(String node, RunRow run) {
     return NodeLimits.TABLE
         .get(rows, node)
-        .filter(it -> it.memoryBytes() < run.facts().memoryBytes())
+        .filter(it -> it.memoryBytes() < run.facts().leastMemoryBytes())
         .isPresent();
   }
 
@@ -60,7 +60,7 @@ public final class Owners {
   private Stream<String> largeEnough(RunRow run) {
     return NodeLimits.TABLE
         .scan(rows)
-        .filter(it -> it.value().memoryBytes() >= run.facts().memoryBytes())
+        .filter(it -> it.value().memoryBytes() >= run.facts().leastMemoryBytes())
         .map(it -> it.text(0))
         .filter(node -> !DrainList.read(rows).nodes().contains(node))
         .filter(node -> NodeRow.TABLE.get(rows, node).filter(NodeRow::works).isPresent());
