@@ -18,7 +18,7 @@ It says that it leaves such a suite alone, and goes on. So does `cancel RUN`.
 
 ## Test
 
-`NamedTokensTest.noRouteNamesOrChangesWhatOthersHaveAddedToATeamsRunAndBatch`.
+`CancelCommandTest`.
 
 ## Cost
 
