@@ -171,7 +171,8 @@ public final class MemberTable {
 
   /**
    * Whether the member keeps the batch from passing, and nothing would without it. A twin leaves
-   * its results under its other name.
+   * its results under its other name. A repeat's warning does not count, since only a deletion
+   * clears it.
    */
   public static boolean wouldGoUnnoticed(Rows rows, String name, String run) {
     BatchRow batch = BatchTable.require(rows, name);
@@ -180,7 +181,7 @@ public final class MemberTable {
         && MEMBERS.has(rows, batch.id(), run)
         && (declared == null || declared < batch.counts().stored() + batch.counts().expired())
         && !Rejections.isTwin(rows, batch, run)
-        && (ResultTable.needsAttention(rows, name, run) || !isSettled(rows, name, run));
+        && (ResultTable.needsAttention(rows, name, run) || !wasAskedAll(rows, name, run));
   }
 
   public static void expire(Transaction tx, String batch, String run) {
