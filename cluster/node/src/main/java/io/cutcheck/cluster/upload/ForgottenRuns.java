@@ -34,7 +34,6 @@ public final class ForgottenRuns {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
-  private static final int HASH_DIGITS = 16;
 
   /**
    * What the catalog has under a name.
@@ -146,7 +145,7 @@ public final class ForgottenRuns {
   private void upload(String run, long stamp, ReceivedUpload tar)
       throws IOException, InterruptedException {
     if (run == null || !isSettledAs(run, stamp, tar)) {
-      isSettledAs("restored-" + tar.blob().hash().substring(0, HASH_DIGITS), stamp, tar);
+      isSettledAs(RunTable.restoredName(tar.blob()), stamp, tar);
     }
   }
 

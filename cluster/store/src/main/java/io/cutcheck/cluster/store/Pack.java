@@ -23,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Small runs' logs, or their reports, laid end to end. They share a file, and so its syncs, copies
@@ -75,14 +74,11 @@ public final class Pack {
   }
 
   /**
-   * Adds the parts' lengths. A catalog that is restored may name only the pack that this one
-   * replaces, and its parts must then be found without it.
+   * Adds the parts' lengths and the names of their runs. A restored catalog may know none of them,
+   * or only the pack that this one replaces.
+   *
+   * @param runs for each part, the runs whose logs it is, with spaces between them
    */
-  void writeAsSuccessor(OutputStream out) throws IOException {
-    writeWithNames(List.of(), out);
-  }
-
-  /** Adds the names of the parts' runs too, since a restored catalog may know none of them. */
   public void writeWithNames(List<String> runs, OutputStream out) throws IOException {
     var index = ByteBuffer.allocate(Integer.BYTES * (parts.size() + 1) + Long.BYTES);
     parts.forEach(part -> index.putInt(part.length));
@@ -105,7 +101,9 @@ public final class Pack {
    */
   public record Part(String run, byte[] bytes) {}
 
-  /** Those of a pack that has an index, in their order. Any other file has none. */
+  /**
+   * Those of a pack that has an index, in their order, once for each run. Any other file has none.
+   */
   public static List<Part> partsOf(byte[] file) {
     var parts = new ArrayList<byte[]>();
     ByteBuffer all = ByteBuffer.wrap(file);
@@ -120,14 +118,14 @@ public final class Pack {
       from += length;
     }
     int namesBytes = Math.max(0, end - Integer.BYTES * parts.size() - from);
-    List<String> runs =
-        new String(file, from, namesBytes, StandardCharsets.UTF_8)
-            .lines()
-            .filter(NameRule::isValid)
-            .toList();
-    return IntStream.range(0, parts.size())
-        .mapToObj(at -> new Part(runs.size() == parts.size() ? runs.get(at) : null, parts.get(at)))
-        .toList();
+    String[] lines = new String(file, from, namesBytes, StandardCharsets.UTF_8).split("\n", -1);
+    var named = new ArrayList<Part>();
+    for (int at = 0; at < parts.size(); at++) {
+      for (String run : (lines.length == parts.size() ? lines[at] : "").split(" ", -1)) {
+        named.add(new Part(NameRule.isValid(run) ? run : null, parts.get(at)));
+      }
+    }
+    return named;
   }
 
   public byte[] bytes() {

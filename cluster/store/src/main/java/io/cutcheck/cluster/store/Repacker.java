@@ -14,13 +14,16 @@ import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -160,9 +163,21 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
     if (!parts.isEmpty()) {
       var pack = new Pack();
-      wanted.stream().filter(parts::containsKey).forEach(blob -> pack.add(parts.get(blob), blob));
-      succeed(catalog, store, old.name(), pack, isSafe);
+      var names = new ArrayList<String>();
+      Map<String, List<String>> runs = runsOf(old);
+      for (Blob blob : wanted.stream().filter(parts::containsKey).toList()) {
+        pack.add(parts.get(blob), blob);
+        names.add(String.join(" ", runs.getOrDefault(blob.hash(), List.of())));
+      }
+      succeed(catalog, store, old.name(), pack, runs.isEmpty() ? List.of() : names, isSafe);
     }
+  }
+
+  /** A keeper of 3.0 can't tell, and a damaged pack must not wait for the upgrade's end. */
+  private Map<String, List<String>> runsOf(FileRow pack) throws Unavailable {
+    return peers.all().stream().anyMatch(node -> node.formatLevel() == FormatLevel.FIRST)
+        ? Map.of()
+        : catalog.readRecent(new Repack.RunsByHash(pack.name()));
   }
 
   /**
@@ -177,14 +192,21 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
     var pack = new Pack();
     pack.add(uploaded.content(), uploaded.blob());
-    return Optional.of(succeed(catalog, store, run.logs().file(), pack, _ -> true).getFirst());
+    return Optional.of(
+        succeed(catalog, store, run.logs().file(), pack, List.of(run.name()), _ -> true)
+            .getFirst());
   }
 
   /** The new pack lies in the old one's folder, where a restored catalog looks for it. */
   private static List<FileSlice> succeed(
-      Catalog catalog, RunStore store, String old, Pack pack, Predicate<StoredFile> isSafe)
+      Catalog catalog,
+      RunStore store,
+      String old,
+      Pack pack,
+      List<String> runs,
+      Predicate<StoredFile> isSafe)
       throws IOException, InterruptedException {
-    try (HashedFile spool = store.scratch().write(pack::writeAsSuccessor)) {
+    try (HashedFile spool = store.scratch().write(out -> pack.writeWithNames(runs, out))) {
       StoredFile file = store.storeTrace(StoredFile.folderOf(old), spool, Optional.empty());
       try {
         if (!isSafe.test(file)) {

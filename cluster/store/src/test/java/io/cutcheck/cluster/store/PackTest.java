@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.file.FileUse;
 import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -36,9 +37,21 @@ class PackTest {
   static void assertOnlyUsedBytesAreKept(SimulatedStores stores) throws Unavailable {
     for (FileRow file : stores.files()) {
       List<FileSlice> used = stores.catalog().read(new Repack.UsedSlices(file.name()));
+      long names =
+          stores
+              .catalog()
+              .inspect(
+                  rows ->
+                      FileTable.USES
+                          .values(rows, file.name())
+                          .filter(use -> use.kind() == FileUse.Kind.LOGS)
+                          .mapToLong(use -> use.run().length() + 1)
+                          .sum());
       assertThat(used.stream().distinct().mapToLong(slice -> slice.blob().bytes()).sum())
           .as("bytes in use of " + file)
-          .isBetween(file.blob().bytes() - Integer.BYTES * (used.size() + 3L), file.blob().bytes());
+          .isBetween(
+              file.blob().bytes() - names - Integer.BYTES * (used.size() + 3L),
+              file.blob().bytes());
     }
   }
 
@@ -60,8 +73,13 @@ class PackTest {
 
           assertOnlyUsedBytesAreKept(stores);
           assertThat(runs.get(1).logsFile().blob().bytes())
-              .as("two parts and their index")
-              .isEqualTo(2 * RunClient.BYTES + 20);
+              .as("two parts, their names and their index")
+              .isEqualTo(2 * RunClient.BYTES + "r1\nr3".length() + 20);
+          FileRow pack = runs.get(1).logsFile();
+          SimulatedNode node = stores.anyNode();
+          byte[] file =
+              node.call(() -> stores.of(node).bytes(new FileSlice(pack.name(), 0, pack.blob())));
+          assertThat(Pack.partsOf(file)).extracting(Pack.Part::run).containsExactly("r1", "r3");
           stores.assertTidy(3);
           runs.get(1).assertReadable();
           runs.get(3).assertReadable();

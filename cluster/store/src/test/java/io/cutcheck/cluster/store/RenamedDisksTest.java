@@ -84,7 +84,7 @@ class RenamedDisksTest {
           var successor = new Pack();
           runs.subList(0, 2).forEach(run -> successor.add(run.logs(), Sha256.of(run.logs())));
           var bytes = new ByteArrayOutputStream();
-          successor.writeAsSuccessor(bytes);
+          successor.writeWithNames(List.of(), bytes);
           for (String node : pack.replicas()) {
             Path path = stores.folderOf(node).resolve(pack.name());
             Files.delete(path);

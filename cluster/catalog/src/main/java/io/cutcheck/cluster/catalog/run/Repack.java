@@ -14,6 +14,8 @@ import io.cutcheck.cluster.common.Blob;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Moves logs and reports out of a shared file, to slices of a new one that have the same hashes.
@@ -32,6 +34,20 @@ public record Repack(String from, StoredFile file, List<FileSlice> slices)
           .map(use -> sliceOf(rows, use))
           .sorted(Comparator.comparingLong(FileSlice::offset))
           .toList();
+    }
+  }
+
+  /** The runs whose logs are in a file, by the hash of those. */
+  public record RunsByHash(String file) implements Query<Map<String, List<String>>> {
+    @Override
+    public Map<String, List<String>> read(Rows rows) {
+      return FileTable.USES
+          .values(rows, file)
+          .filter(use -> use.kind() == FileUse.Kind.LOGS)
+          .collect(
+              Collectors.groupingBy(
+                  use -> sliceOf(rows, use).blob().hash(),
+                  Collectors.mapping(FileUse::run, Collectors.toList())));
     }
   }
 

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
@@ -15,6 +16,7 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
+import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.Optional;
 
@@ -81,7 +83,18 @@ public final class RunTable {
   /** Deletes the run for a client, so that it leaves no trace in its batches. */
   public static void delete(Transaction tx, RunRow run) {
     deleteFrom(tx, run.batches(), run.name());
+    String twin = restoredName(run.facts().tar());
+    if (Doubt.isOpen(tx) && !RUNS.has(tx, twin)) {
+      Absences.note(tx, RUNS.key(twin)); // Each start of a node looks through its store again.
+    }
     remove(tx, run);
+  }
+
+  /**
+   * That of logs which are found in the store after a rebuild, and whose own is taken or unknown.
+   */
+  public static String restoredName(Blob tar) {
+    return "restored-%.16s".formatted(tar.hash());
   }
 
   static void deleteFrom(Transaction tx, List<String> batches, String run) {
