@@ -18,7 +18,7 @@ Without it a node goes by `heard.keepers.json`, which 3.0 did write: it stops th
 
 ## Test
 
-`RebuildTest.aFolderOf30StopsASecondClusterOnlyAtItsOwnKeepers`.
+`RebuildTest.aFolderOf30StopsASecondClusterOnlyAtItsOwnKeepers`. It was also tried on real nodes, with folders that 3.0 wrote.
 
 ## Cost
 

@@ -23,7 +23,7 @@ So a rebuild now asks each keeper for the last forced rebuild in its rows. If th
 ## Test
 
 `RebuildTest.restoresLeaveRoomForWhatWasLostAndLandApartThoughTheBackupIsAheadOfTheClock`, and `aNodeThatKnowsOnlyEarlierRestoresUndoesNothing`.
-The second case of the latter required that the returning node stop nothing, which only a smaller margin can give. With the same faults it now requires the stop and both refusals, and then the same calls.
+The second case of the latter required that the returning node stop nothing, which only a smaller margin can give. With the same faults it now requires the stop and both refusals, and then the same calls. Four real nodes did the same, and kept a run that was pinned after the third restore.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A forced rebuild raises the format level, so no older node serves those rows. It
 
 ## Test
 
-`RebuildTest.noOlderNodeCanLeadACatalogThatIsInDoubt`.
+`RebuildTest.noOlderNodeCanLeadACatalogThatIsInDoubt`. It was also tried beside a real node of 3.0.
 
 ## Cost
 
