@@ -1,0 +1,25 @@
+# Unchanged code fails the gate more often than its chances say
+
+## Who found it
+
+A review of `MonthsOfNightsTest`, which tried to derive its bounds from the rule.
+
+## How it showed
+
+With three flaky bugs and no change, 51, 59 and 97 of 1,440 gates failed by chance, at 30, 60 and 300 runs. One gate in 1,000 for each fingerprint, and 2 in 100 for its absences, allow 24, 28 and 31.
+
+## Cause
+
+By reading, and from a sample of the alarms: each chance holds for one comparison, and a batch is compared with many windows of nights and in several groups. A false alarm also starts a new spell at a night that was picked for being extreme, so the next comes sooner.
+
+## Fix
+
+Open. Dividing the chance among the windows would miss more surges, so I did not try it. Muting a flaky bug ends its alarms for being back.
+
+## Test
+
+`MonthsOfNightsTest.unchangedCodeRaisesNoMoreAlarmsThanTheRuleAllows`, which is expected to fail, and then counts as skipped.
+
+## Cost
+
+None.
