@@ -80,6 +80,7 @@ final class BlockSender {
     private final Set<String> asked = new LinkedHashSet<>();
     private final Set<Member> pending = new LinkedHashSet<>();
     private final Set<Member> synced = new LinkedHashSet<>();
+    private final Set<Member> refusing = new LinkedHashSet<>();
     private final List<String> problems = new ArrayList<>();
     private final long startedAtNanos = clock.nanoTime();
 
@@ -124,16 +125,22 @@ final class BlockSender {
 
     private boolean sufficeIfListed(Stream<Member> nodes) {
       return choice.suffice(
-          nodes.filter(node -> listed.contains(node.id())).toList(), listed, oneCopyWillDo);
+          nodes.filter(node -> listed.contains(node.id())).toList(),
+          listed,
+          oneCopyWillDo,
+          refusing);
     }
 
     private boolean mayYetSuffice() {
       return choice.suffice(
-          Stream.concat(synced.stream(), pending.stream()).toList(), listed, oneCopyWillDo);
+          Stream.concat(synced.stream(), pending.stream()).toList(),
+          listed,
+          oneCopyWillDo,
+          refusing);
     }
 
     private boolean isConfirmed() {
-      return choice.suffice(synced, listed, oneCopyWillDo)
+      return choice.suffice(synced, listed, oneCopyWillDo, refusing)
           || oneCopyWillDo
               && !synced.isEmpty()
               && (pending.isEmpty() || clock.hasElapsed(SPARES_AFTER, startedAtNanos));
@@ -181,6 +188,9 @@ final class BlockSender {
       pending.remove(answer.node());
       if (answer.failure() != null) {
         problems.add(answer.failure().getMessage());
+        if (answer.isRefusal(holders.peers())) {
+          refusing.add(answer.node());
+        }
       } else if (answer.value().newest().equals(block.id())) {
         synced.add(answer.node());
       } else {

@@ -118,8 +118,22 @@ final class HolderChoice {
 
   /** Two nodes, on two machines and in two zones if the members are; or the only node there is. */
   boolean suffice(Collection<Member> synced, List<String> listed, boolean oneCopyWillDo) {
+    return suffice(synced, listed, oneCopyWillDo, Set.of());
+  }
+
+  /**
+   * The same, but no zone is waited for whose nodes have all refused. A full disk stays a member,
+   * and what would relieve it needs a block.
+   */
+  boolean suffice(
+      Collection<Member> synced, List<String> listed, boolean oneCopyWillDo, Set<Member> refusing) {
     List<Member> members = holders.all();
-    if (Spread.fallsShort(List.copyOf(synced), members, 2, holders.machine())) {
+    List<Member> copies = List.copyOf(synced);
+    List<Member> willing =
+        refusing.isEmpty() || Spread.isLastCopy(copies, members)
+            ? members
+            : members.stream().filter(node -> !refusing.contains(node)).toList();
+    if (Spread.fallsShort(copies, willing, 2, holders.machine())) {
       return false;
     }
     boolean alone = members.size() == 1 && (oneCopyWillDo || listed.size() < 2);

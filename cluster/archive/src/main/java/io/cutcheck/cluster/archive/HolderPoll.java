@@ -3,6 +3,8 @@ package io.cutcheck.cluster.archive;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.peer.Transport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +27,17 @@ final class HolderPoll<T> {
   }
 
   /** It has a value or a failure. */
-  record Answer<T>(Member node, T value, IOException failure) {}
+  record Answer<T>(Member node, T value, IOException failure) {
+    /** Whether the node has said that it can't, and was not merely out of reach. */
+    boolean isRefusal(Peers peers) {
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause instanceof Transport.ErrorReply) {
+          return true;
+        }
+      }
+      return failure != null && peers.isSelf(node.id());
+    }
+  }
 
   private final BackgroundTasks tasks;
   private final BlockingQueue<Answer<T>> arriving = new LinkedBlockingQueue<>();

@@ -6,9 +6,11 @@ import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Has holders fetch a snapshot from this node, and waits until enough have read it back. */
 record SnapshotSender(HolderDirectory holders, HolderChoice choice, boolean oneCopyWillDo) {
@@ -26,13 +28,14 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice, boolean oneC
     String self = holders.peers().self().id();
     Map<String, String> problems = new LinkedHashMap<>();
     Map<String, Integer> failures = new HashMap<>();
+    Set<Member> refusing = new HashSet<>();
     while (!clock.hasElapsed(patience, startedAtNanos)) {
       List<Member> willing =
           choice.ranking(listed).stream()
               .filter(node -> failures.getOrDefault(node.id(), 0) < ATTEMPTS_A_NODE)
               .toList();
       List<Member> targets = choice.spread(willing, AT_ONCE);
-      if (!choice.suffice(targets, listed, oneCopyWillDo)) {
+      if (!choice.suffice(targets, listed, oneCopyWillDo, refusing)) {
         if (oneCopyWillDo) {
           return;
         }
@@ -41,11 +44,17 @@ record SnapshotSender(HolderDirectory holders, HolderChoice choice, boolean oneC
       HolderPoll<Boolean> poll = holders.poll(targets, holder -> holder.pull(snapshot, self));
       Map<Member, Boolean> answers = poll.all();
       if (choice.suffice(
-          answers.keySet().stream().filter(answers::get).toList(), listed, oneCopyWillDo)) {
+          answers.keySet().stream().filter(answers::get).toList(),
+          listed,
+          oneCopyWillDo,
+          refusing)) {
         return;
       }
       for (var failed : poll.failures()) {
         problems.put(failed.node().id(), failed.failure().getMessage());
+        if (failed.isRefusal(holders.peers())) {
+          refusing.add(failed.node());
+        }
         failures.merge(failed.node().id(), 1, Integer::sum);
       }
       clock.sleep(BETWEEN_ASKING);

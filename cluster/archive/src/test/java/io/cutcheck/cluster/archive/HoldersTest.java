@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who holds the archive, when a block is confirmed, and how copies are made good. */
 @Isolated
@@ -167,6 +169,40 @@ class HoldersTest {
           assertThat(nodes.disks.get("a").files()).as("two segments, two snapshots").hasSize(4);
           Optional<Snapshot> older = Optional.of(leader.head.snapshots().getLast());
           assertThat(TestRows.load(leader.archive, older, leader.head)).isEqualTo(leader.rows);
+        });
+  }
+
+  /** With a prefix, all nodes share a machine. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "m"})
+  void aZoneWhoseDisksAreFullHoldsNothingUp(String prefix) {
+    playMany(
+        2,
+        cluster -> {
+          var nodes = new DiskNodes(cluster);
+          nodes.zones.putAll(
+              Map.of(
+                  prefix + "a",
+                  "east",
+                  prefix + "b",
+                  "east",
+                  prefix + "c",
+                  "east",
+                  prefix + "d",
+                  "west"));
+          for (String node : nodes.zones.keySet()) {
+            nodes.start(node);
+          }
+          var leader = new ScriptedLeader(nodes.archive(prefix + "a")).write(2);
+          nodes.settle();
+          nodes.disks.get(prefix + "d").fill();
+
+          leader.write(10).snapshot();
+          assertThat(leader.archive.isUnderReplicated(leader.head)).isTrue();
+
+          nodes.disks.get(prefix + "d").free();
+          nodes.heal(leader);
+          assertThat(leader.head.home().holders()).contains(prefix + "d");
         });
   }
 
