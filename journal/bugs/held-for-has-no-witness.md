@@ -22,4 +22,4 @@ The witness is a true cut of the first binding that is false at the full cut, or
 
 ## Cost
 
-Such a verdict goes through the checker under `--no-certify` too. If the budget does not reach to its witness, it is `incomplete`.
+The witness is checked under `--no-certify` too. If the budget does not reach to its witness, it is `incomplete`.

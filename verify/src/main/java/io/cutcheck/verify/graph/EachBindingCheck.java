@@ -96,6 +96,11 @@ public final class EachBindingCheck {
                     : Optional.of("at the witness, the predicate is false for every binding"));
   }
 
+  /** The same where nothing else is to be shown, which takes no claims about cuts. */
+  public static Optional<String> witnessFault(Tabular.ForEach form, CheckScope scope, int[] cut) {
+    return new EachBindingCheck(form, null, scope).witnessFault(cut);
+  }
+
   private boolean isTrueForOne(int[] cut, CutEvaluator there) {
     if (Arrays.equals(cut, scope.run().fullCut())) {
       return open.isEmpty()
