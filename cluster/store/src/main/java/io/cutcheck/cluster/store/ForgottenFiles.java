@@ -102,17 +102,20 @@ public final class ForgottenFiles {
     }
 
     void consider(List<FileName> files) throws IOException {
-      files.stream().filter(file -> file.stamp() < before).forEach(page::add);
+      page.addAll(files);
       if (page.size() >= Strays.PAGE) {
         takePage();
       }
     }
 
+    /** A stamp that this history has not reached is from a restore that was given up. */
     private void takePage() throws IOException {
+      long now = catalog.barrier();
+      page.removeIf(file -> file.stamp() >= before && file.stamp() <= now);
       for (FileName file : catalog.readRecent(new Strays.Read(holder, List.copyOf(page))).files()) {
         try (ReceivedUpload content = copy(file).orElse(null)) {
           if (content != null && content.blob().hash().equals(file.hash())) {
-            taker.take(file.run(), file.stamp(), content);
+            taker.take(file.run(), Math.min(file.stamp(), before - 1), content);
           }
         } catch (IOException e) {
           failure = e;

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,5 +231,37 @@ class RenamedDisksTest {
       stores.replaceDisk("new-" + node, stores.folderOf(node).getParent());
       stores.start("new-" + node);
     }
+  }
+
+  @Test
+  void theFilesOfAnAbandonedRestoreAreFoundThoughTheirStampsLieAhead() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        RETENTION,
+        (cluster, stores) -> {
+          byte[] logs = {1, 2, 3};
+          Path folder = Files.createDirectories(stores.folderOf("n0").resolve("runs/later"));
+          Files.write(folder.resolve(Sha256.of(logs).hash() + "-99999999.000000000000"), logs);
+          var node = cluster.node("n0");
+          var files =
+              new ForgottenFiles(
+                  stores.folderOf("n0").getParent(),
+                  Optional.empty(),
+                  node.catalog(),
+                  "n0",
+                  stores.of(node).scratch(),
+                  cluster.clock());
+          var taken = new ArrayList<String>();
+
+          node.call(
+              () -> {
+                files.readAll(2, (run, stamp, _) -> taken.add(run + " at " + stamp));
+                return null;
+              });
+
+          assertThat(taken).containsExactly("later at 1");
+        });
   }
 }
