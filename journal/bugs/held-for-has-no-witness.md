@@ -1,4 +1,4 @@
-# A `held` that starts with `for` had no witness
+# A `held` that starts with `for` has no witness
 
 ## Who found it
 
@@ -6,20 +6,21 @@ A review of the promises.
 
 ## How it showed
 
-`for k in keys("waits"): definitely …` was `held` with no `witness`, though every `held` is promised one.
+`for k in keys("waits"): definitely …` is `held` with no `witness`, though P3 promises one for every `held`. The language's manual and the contract say that this form has none.
 
 ## Cause
 
-Each binding holds at cuts of its own, and none was chosen.
+Each binding holds at cuts of its own, so no one cut shows the verdict. The checker confirms its proof instead.
 
 ## Fix
 
-The witness is a true cut of the first binding that is false at the full cut, or else that cut. The checker confirms that it is consistent, and true for a binding, before it is published. Stored verdicts stay as they are, and `verify` still confirms those of an older engine in full.
+One was made, and undone. It gave a confirmed cut of one binding. An independent test of it found that 3.0's `verify` refuses such a true verdict, and that it goes against the contract.
+A verdict also became `incomplete` if its budget did not reach to the witness. The verdict was never wrong without one, so the fix was the worse of the two.
 
 ## Test
 
-`VerifyCommandTest.aForThatHeldHasAWitnessThatIsChecked`, which failed first. `GraphFormsTest` holds each such witness against brute force.
+`GraphReportsTest` requires the documented form.
 
 ## Cost
 
-The witness is checked under `--no-certify` too. If the budget does not reach to its witness, it is `incomplete`.
+None.

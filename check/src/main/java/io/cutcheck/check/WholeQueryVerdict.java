@@ -11,13 +11,11 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
-import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.Iterator;
 import java.util.List;
@@ -56,9 +54,7 @@ record WholeQueryVerdict(
         Verdict.of(question, options.proofs() ? outcome : withoutSchedules(outcome), warnings);
     // A witness is always checked.
     if (outcome.status().isDecided()
-        && (options.certify()
-            || options.proofs()
-            || outcome.anyWitness().flatMap(Outcome.Witness::key).isPresent())) {
+        && (options.certify() || options.proofs() || outcome.anyWitness().isPresent())) {
       Verifier.Certificate certificate =
           certifier
               .verifier()
@@ -70,7 +66,7 @@ record WholeQueryVerdict(
       Finding finding = certificate.finding();
       if (finding.isRefused()) {
         throw new Unconfirmed(question, outcome.method(), finding.note());
-      } else if (outcome.anyWitness().filter(it -> leavesUnconfirmed(finding, it)).isPresent()) {
+      } else if (finding.isOpen() && outcome.anyWitness().isPresent()) {
         return verdict.withOutcome(Checker.unconfirmedWitness(outcome.method(), budget));
       }
       verdict = options.certify() ? Certification.add(verdict, finding) : verdict;
@@ -78,16 +74,6 @@ record WholeQueryVerdict(
           options.proofs() && Verifier.needsProof(question.query(), outcome.status())
               ? verdict.withDetail(Verifier.PROOF, certificate.proof())
               : verdict;
-    } else if (outcome instanceof Outcome.Held held) {
-      try {
-        Optional<String> fault =
-            certifier.verifier().witnessFault(question, held.witness().cut(), List.of(), meter);
-        if (fault.isPresent()) {
-          throw new Unconfirmed(question, outcome.method(), fault.get());
-        }
-      } catch (OutOfSteps | CheckerLimitReached _) {
-        return verdict.withOutcome(Checker.unconfirmedWitness(outcome.method(), budget));
-      }
     }
     if (!answer.binding().isEmpty()) {
       return verdict.withDetail(Verifier.BINDINGS, described(answer.binding()));
@@ -98,13 +84,6 @@ record WholeQueryVerdict(
             new AnomalyReason(trace, question, answer.anomaly().get())
                 .about(outcome.anyWitness().orElseThrow().key().orElseThrow()))
         : verdict;
-  }
-
-  /** A key is confirmed only with its whole verdict, and a cut before the rest. */
-  private static boolean leavesUnconfirmed(Finding finding, Outcome.Witness witness) {
-    return witness.key().isPresent()
-        ? finding.isOpen()
-        : finding.level() == Finding.Level.UNDECIDED;
   }
 
   private static Outcome withoutSchedules(Outcome outcome) {

@@ -115,7 +115,7 @@ final class GraphForgeries {
         switch (predicate) {
           case Tabular.NotLinearizable _ ->
               KEYS.stream().map(end::withKey).flatMap(it -> Stream.of(it, it.withSchedule(own)));
-          case Tabular.ForEach _ -> Stream.of(Outcome.Witness.NONE, end);
+          case Tabular.ForEach _ -> Stream.of(Outcome.Witness.NONE);
           default ->
               Stream.of(
                   subject

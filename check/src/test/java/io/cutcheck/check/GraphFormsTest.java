@@ -98,7 +98,7 @@ class GraphFormsTest {
         it ->
             assertThat(truth.cutsOf(it).orElseThrow())
                 .anyMatch(cut -> Arrays.equals(cut, witness.cut())));
-    if (query.predicate() instanceof Tabular.NotLinearizable) {
+    if (query.judgesSchedules()) {
       assertThat(truth.fails(query, witness.key().orElseThrow(), replay)).isTrue();
     } else if (!query.modality().isPeak()) {
       assertThat(truth.isWitness(query, witness.cut())).isTrue();

@@ -77,10 +77,11 @@ class GraphReportsTest {
   }
 
   @Test
-  void aForNamesItsAvoidableBindingOrHasAWitness() {
+  void aForNamesItsAvoidableBindingAndHasNoWitness() {
     assertThat(
             check("for k in keys(\"waits\"): definitely any(k in p.waits for p in procs)").toJson())
-        .contains("\"held\"", "\"witness\":{\"cut\":{\"a\":1,\"b\":0}}");
+        .contains("\"held\"")
+        .doesNotContain("witness");
     Verdict verdict = check("for k in keys(\"waits\"): definitely k in proc(\"a\").waits");
     assertThat(verdict.toJson())
         .contains("\"bindings\":[{\"name\":\"k\",\"kind\":\"key\",\"value\":\"\\\"t2\\\"\"}]");

@@ -57,8 +57,7 @@ class ServiceWorkloadsTest {
         "for r in sent if r.kind == \"ok\": definitely any(a.op == r.op and a.kind == \"ok\" for a"
             + " in inflight)";
     Verdict verdict = checker.check(Question.adHoc(query).withBudget(0), CheckOptions.DEFAULT);
-    assertThat(verdict.outcome())
-        .isEqualTo(new Outcome.Held("each+join", verdict.outcome().anyWitness().orElseThrow()));
+    assertThat(verdict.outcome()).isEqualTo(new Outcome.Held("each+join", Outcome.Witness.NONE));
     assertThat(Certification.in(verdict)).contains("confirmed in full");
   }
 

@@ -476,19 +476,6 @@ class VerifyCommandTest {
     assertThat(verify(run, ofAnOlderEngine(edited), suite).out()).contains("typo");
   }
 
-  @Test
-  void aForThatHeldHasAWitnessThatIsChecked() throws IOException {
-    Path run = runOfOneEvent();
-    String query = "for p in procs: definitely seq(p) == 0";
-    String report = cutcheck("check", run, "--query", query, "--json").out();
-    assertThat(report).contains("\"witness\"");
-    assertThat(verify(run, report, "--strict").exit()).isZero();
-    assertThat(verify(run, report.replaceFirst("(\"cut\":[^:]*):0", "$1:1")).exit()).isOne();
-    String without = report.replaceFirst(",\"witness\":.*?}}", "");
-    assertThat(verify(run, without, "--strict").exit()).isEqualTo(3);
-    assertThat(verify(run, ofAnOlderEngine(without), "--strict").exit()).isZero();
-  }
-
   @ParameterizedTest
   @CsvSource({"at_most, 0", "at_least, 2"})
   void aMeasuredPeakHasNoBounds(String key, int bound) throws IOException {

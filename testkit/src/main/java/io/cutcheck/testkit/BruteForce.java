@@ -148,9 +148,7 @@ public final class BruteForce {
 
   /** Whether the cut is consistent and the predicate is true at it. */
   public boolean isWitness(Query query, int[] cut) {
-    List<Predicate<int[]>> conditions = conditionsOf(query);
-    return isConsistent(cut)
-        && (conditions.isEmpty() || conditions.stream().anyMatch(it -> it.test(cut)));
+    return isConsistent(cut) && isTrue(query, cut);
   }
 
   /** The value of a {@code highest} or a {@code lowest}. */

@@ -187,13 +187,6 @@ public record ReportVerifier(
       if (isOfThisEngine && report.proofs() && !finding.isRefused() && lacksReplay(verdict)) {
         finding = Finding.refused("its witness's schedule is missing");
       }
-      if (isOfThisEngine
-          && !finding.isRefused()
-          && verdict.status() == Status.HELD
-          && verdict.outcome().anyWitness().isEmpty()) {
-        // An older node may have added it to a report that has this engine's name.
-        objection = Optional.of(Finding.inPart("it holds, but its witness is missing"));
-      }
       if (finding.isOpen()
           && second.isPresent()
           && (verdict.status().isDecided() || PeakCheck.hasBounds(verdict))) {

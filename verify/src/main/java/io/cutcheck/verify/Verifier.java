@@ -1,7 +1,6 @@
 package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
-import io.cutcheck.query.Expr;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -22,7 +21,6 @@ import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.graph.CheckScope;
-import io.cutcheck.verify.graph.EachBindingCheck;
 import io.cutcheck.verify.graph.PublishedBinding;
 import io.cutcheck.verify.graph.RegisterCheck;
 import io.cutcheck.verify.join.JoinChecker;
@@ -107,10 +105,8 @@ public final class Verifier {
   public Optional<String> witnessFault(
       Question question, int[] cut, List<Binding> hints, Meter meter) {
     run.auditOrder();
-    Expr predicate = UnsetKeys.resolved(question, run).query().predicate();
-    return predicate instanceof Tabular.ForEach form
-        ? EachBindingCheck.witnessFault(form, new CheckScope(joins, question.skew(), meter), cut)
-        : new WitnessCheck(joins, question.skew(), hints, meter).fault(predicate, cut);
+    return new WitnessCheck(joins, question.skew(), hints, meter)
+        .fault(UnsetKeys.resolved(question, run).query().predicate(), cut);
   }
 
   /** Why this is no schedule of the run that passes a consistent cut, if it is none. */

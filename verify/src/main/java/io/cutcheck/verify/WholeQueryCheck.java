@@ -4,14 +4,12 @@ import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.graph.CheckScope;
 import io.cutcheck.verify.graph.CutClaims;
 import io.cutcheck.verify.graph.EachBindingCheck;
 import io.cutcheck.verify.graph.RegisterCheck;
-import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +25,13 @@ record WholeQueryCheck(
 
   Finding ofEach(Tabular.ForEach form, Outcome outcome, List<Binding> named) {
     return switch (outcome) {
-      case Outcome.Held it -> heldForEach(form, it);
+      case Outcome.Held it when it.anyWitness().isPresent() ->
+          Finding.refused("a \"for\" has no witness");
+      case Outcome.Held _ ->
+          new EachBindingCheck(form, claims, scope).holdsForAll(derivation)
+              ? Finding.inFull("for each binding, every schedule passes a true cut")
+              : Finding.refused(
+                  "the verdict is false: a schedule avoids the predicate for some binding");
       case Outcome.Avoidable it ->
           new EachBindingCheck(form, claims, scope)
                   .isAvoided(named, derivation, it.schedule().map(schedules::faultless))
@@ -37,33 +41,6 @@ record WholeQueryCheck(
                       + " binding");
       default -> Finding.refused(NO_SUCH_STATUS);
     };
-  }
-
-  /** Before 3.1, such a verdict had no witness. */
-  private Finding heldForEach(Tabular.ForEach form, Outcome.Held held) {
-    if (held.witness().key().isPresent() || held.witness().schedule().isPresent()) {
-      return Finding.refused("the witness of a \"for\" is a cut alone");
-    }
-    EachBindingCheck each;
-    Optional<String> fault;
-    try {
-      each = new EachBindingCheck(form, claims, scope);
-      fault =
-          held.anyWitness()
-              .map(it -> VerdictCheck.cutOf(it, schedules.run()))
-              .flatMap(each::witnessFault);
-    } catch (OutOfSteps | CheckerLimitReached limit) {
-      if (held.anyWitness().isEmpty()) {
-        throw limit;
-      }
-      return Finding.undecided("the checker could not confirm its witness; raise --budget");
-    }
-    if (fault.isPresent()) {
-      return Finding.refused(fault.get());
-    }
-    return each.holdsForAll(derivation)
-        ? Finding.inFull("for each binding, every schedule passes a true cut")
-        : Finding.refused("the verdict is false: a schedule avoids the predicate for some binding");
   }
 
   Finding ofRegisters(Tabular.NotLinearizable form, boolean possibly, Outcome outcome) {

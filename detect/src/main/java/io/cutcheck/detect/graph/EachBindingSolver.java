@@ -18,7 +18,6 @@ import io.cutcheck.query.proof.Derivation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +49,10 @@ public final class EachBindingSolver {
   private final Expr.Aggregate bindings;
   private final CutInterpreter interpreter;
 
-  /** A true cut of the first binding that is false at the full cut, or else that cut. */
-  private int[] witness;
-
   private EachBindingSolver(Query query, GraphContext context) {
     this.query = query;
     this.context = context;
     this.bindings = ((Tabular.ForEach) query.predicate()).bindings();
-    this.witness = context.order().greatest();
     this.interpreter = new CutInterpreter(context, Map.of(), context.meter());
   }
 
@@ -82,8 +77,7 @@ public final class EachBindingSolver {
     Set<String> methods = new LinkedHashSet<>(List.of(METHOD));
     Decision.Incomplete open = null;
     Set<IntList> unsettled = openBindings();
-    IntList first = unsettled.stream().findFirst().orElse(null);
-    if (removeThoseWithBottlenecks(unsettled, first, proofs)) {
+    if (removeThoseWithBottlenecks(unsettled, proofs)) {
       methods.add("join");
     }
     for (IntList members : unsettled) {
@@ -98,7 +92,6 @@ public final class EachBindingSolver {
               .orElseGet(() -> searched(scope));
       switch (decision) {
         case Decision.Held it -> {
-          witness = members.equals(first) ? it.witness() : witness;
           proofs.add(new Derivation.OfBinding(members.toIntArray(), it.derivation().orElseThrow()));
           methods.addAll(List.of(it.method().split("\\+")));
         }
@@ -109,15 +102,12 @@ public final class EachBindingSolver {
         case Decision.NeverHeld _ -> throw new IllegalStateException("no definitely is never held");
       }
     }
-    List<String> processes = context.trace().processNames();
     return open != null
         ? WholeQueryAnswer.of(
             new Decision.Incomplete(
                 METHOD, "not all bindings; of one, " + open.coverage(), open.suggestedBudget()))
         : new WholeQueryAnswer(
-            new Outcome.Held(
-                String.join("+", methods),
-                Outcome.Witness.of(processes, Arrays.copyOf(witness, processes.size()))),
+            new Outcome.Held(String.join("+", methods), Outcome.Witness.NONE),
             Optional.of(new Derivation.EachBinding(proofs)));
   }
 
@@ -185,8 +175,7 @@ public final class EachBindingSolver {
    * One more join lists where P is true. Every schedule passes a match if each event that it needs
    * is before each that it excludes.
    */
-  private boolean removeThoseWithBottlenecks(
-      Set<IntList> open, IntList shown, List<Derivation.OfBinding> proofs) {
+  private boolean removeThoseWithBottlenecks(Set<IntList> open, List<Derivation.OfBinding> proofs) {
     int before = open.size();
     EventOrder order = context.order();
     long pass = Math.max(EngineLimits.LEAST_STEPS_PER_PASS, order.openCount());
@@ -220,7 +209,6 @@ public final class EachBindingSolver {
                                           && GraphContext.isNoLater(
                                               reachability, order.events(), first, last)))) {
             open.remove(members);
-            witness = members.equals(shown) ? order.leastCutWith(needed.toIntArray()) : witness;
             if (before <= FEW_BINDINGS) {
               var steps =
                   new Derivation.Bottleneck(

@@ -12,7 +12,6 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.witness.CutEvaluator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -82,34 +81,6 @@ public final class EachBindingCheck {
                 it.name().equals(name.name())
                     && it.member() == name.member()
                     && (!hasFixedState(name) || it.state() == name.state()));
-  }
-
-  /** Why this is no consistent cut at which the predicate is true for a binding, if it is none. */
-  public Optional<String> witnessFault(int[] cut) {
-    CutEvaluator there = atTheEnd.at(cut);
-    return there
-        .witnessFault(new Expr.BooleanLiteral(true, form.span()))
-        .or(
-            () ->
-                isTrueForOne(cut, there)
-                    ? Optional.empty()
-                    : Optional.of("at the witness, the predicate is false for every binding"));
-  }
-
-  /** The same where nothing else is to be shown, which takes no claims about cuts. */
-  public static Optional<String> witnessFault(Tabular.ForEach form, CheckScope scope, int[] cut) {
-    return new EachBindingCheck(form, null, scope).witnessFault(cut);
-  }
-
-  private boolean isTrueForOne(int[] cut, CutEvaluator there) {
-    if (Arrays.equals(cut, scope.run().fullCut())) {
-      return open.isEmpty()
-          || there.isTrue(
-              new Expr.Aggregate(Expr.Fold.ANY, predicate, form.bindings().clauses(), form.span()));
-    }
-    return open.keySet().stream()
-        .sorted()
-        .anyMatch(it -> there.value(predicate, open.get(it)) != 0);
   }
 
   /** Whether the {@code definitely} holds for every binding. */

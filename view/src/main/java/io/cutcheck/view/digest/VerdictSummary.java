@@ -39,8 +39,7 @@ public record VerdictSummary(
     String key =
         switch (verdict.outcome()) {
           case Outcome.Invalid invalid -> invalid.message().lines().findFirst().orElse("");
-          case Outcome.Incomplete it ->
-              it.suggestedBudget() == 0 ? "it is undecided" : "the budget ran out";
+          case Outcome.Incomplete _ -> "the budget ran out";
           case Outcome.Cancelled _ -> "cancelled";
           case Outcome.Failed failed -> failed.message();
           case Outcome _ when !verdict.isUnexpected() -> warning;
