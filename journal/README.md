@@ -88,6 +88,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [promise-checks](promise-checks.md) | every run of the races, and each promise as kept, broken or untried |
 | | [leads](leads.md) | what has been noticed, and not yet shown or ruled out |
 | | [release-checks](release-checks.md) | the decks on a bucket, a rolling upgrade that raises the format level, and tests that had become looser |
+| | [strict-tests](strict-tests.md) | a second reading of the tests that were changed for 3.1 |
 | | [one-judge](one-judge.md) | three lists of promises became one, and every form of the audit got the same judge |
 | | [exceptions](exceptions.md) | each documented exception to a promise: fixed, harmless or an open bug |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded; a cache of their columns was tried twice, and removed |

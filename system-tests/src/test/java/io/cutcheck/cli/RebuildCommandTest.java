@@ -323,6 +323,28 @@ class RebuildCommandTest {
   }
 
   @Test
+  void afterARebuildRunsExpireUnlessTheyWerePinned() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      api.put("/v1/runs/pinned", tar(false)).is(201);
+      api.put("/v1/runs/pinned/pin", "").is(204);
+      api.put("/v1/runs/plain", tar(true)).is(201);
+      cluster.node(0).kill();
+      for (String part : List.of("keeper", "rows")) {
+        Files.move(cluster.node(0).data().resolve(part), folder.resolve("lost-" + part));
+      }
+      try (Machine brief = cluster.node(0).withFlags("--retention", "4s")) {
+        brief.start();
+        awaitAdvice(api);
+        rebuild(cluster);
+
+        Eventually.holds("the expiry", () -> api.get("/v1/runs/plain").status() == 404);
+        assertThat(api.persist("/v1/runs/pinned/logs").is(200).bytes()).isEqualTo(tar(false));
+      }
+    }
+  }
+
+  @Test
   void clusterUpLeavesNodesRunningThatAwaitARebuild() throws Exception {
     Path home = folder.resolve("cluster");
     try (var cluster = TestCluster.up(home, 1)) {
