@@ -14,7 +14,7 @@ A run with `b.out`, whose log lines followed a JVM's banner, was read without th
 
 ## Fix
 
-`EmbeddedLines` looks for a log's lines in the first 4 MiB of any other text, also behind a prefix. Text that repeats exactly its namesake's log, or all the logs, is a copy. A core dump is not searched.
+`EmbeddedLines` looks for a log's lines in the first 4 MiB of any other text, also behind a prefix. Text may [quote the run's logs](quoted-log-line-rejects-run.md). A core dump is not searched.
 
 ## Test
 
@@ -22,4 +22,4 @@ A run with `b.out`, whose log lines followed a JVM's banner, was read without th
 
 ## Cost
 
-Up to 4 MiB of each other file are read, where it was 64 KiB. Output that repeats only a part of a log rejects its run. A log that starts later than that, or beyond the part of a bucket's object that is fetched to judge it, is still not seen.
+Up to 4 MiB of each other file are read, where it was 64 KiB. A log that starts later than that, or beyond the part of a bucket's object that is fetched to judge it, is still not seen.

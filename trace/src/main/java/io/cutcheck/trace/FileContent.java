@@ -177,6 +177,15 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     }
   }
 
+  /** Of a line that has {@link #tellingKeysOf telling keys}. */
+  static List<String> variablesSetBy(byte[] line) {
+    try {
+      return JSON.readTree(line).path("set").propertyStream().map(Map.Entry::getKey).toList();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
   /** The variables of an {@link Kind#ONLY_INIT}. Reads it. */
   List<String> initialNames() throws IOException {
     return JSON.readTree(plain).path("init").propertyStream().map(Map.Entry::getKey).toList();

@@ -30,6 +30,9 @@ import org.apache.commons.io.input.ProxyInputStream;
 final class StrayLogs {
   private static final Pattern ARCHIVE_NAME =
       Pattern.compile("(?i)\\.(tar(\\.(gz|zst|xz|bz2|lz4|br))?|tgz|tzst|txz|tbz2?|zip|7z|rar)$");
+  private static final Pattern DOCUMENT_NAME = Pattern.compile("(?i)\\.(md|rst|adoc)$");
+  private static final Pattern STREAM_SUFFIX =
+      Pattern.compile("(?i)[-_/](stdout|stderr|output|console)(\\.(txt|log))?(\\.(gz|zst))?$");
   private static final int MOST_NESTED_ARCHIVES = 4;
   private static final long FREE_BYTES = 1 << 30;
   private static final int MOST_EXPANSION = 100;
@@ -39,7 +42,7 @@ final class StrayLogs {
 
   private final Map<String, Archive.Entry> logsByProcess = new HashMap<>();
   private final Set<Archive.Content> read = new HashSet<>();
-  private final Map<String, Long> checksums = new HashMap<>();
+  private final Set<String> budgeted = new HashSet<>();
   private final Runnable progressHook;
   private long bytesLeft = FREE_BYTES;
 
@@ -81,7 +84,7 @@ final class StrayLogs {
     }
     bytesLeft += MOST_EXPANSION * file.size();
     try {
-      return holdsOtherLogs(file.name(), open(file), 0);
+      return holdsOtherLogs(file.path(), open(file), 0);
     } catch (IOException
         | BadLogException
         | IllegalArgumentException
@@ -107,7 +110,8 @@ final class StrayLogs {
     return null;
   }
 
-  private boolean holdsOtherLogs(String name, InputStream file, int depth) throws IOException {
+  private boolean holdsOtherLogs(String path, InputStream file, int depth) throws IOException {
+    String name = nameOf(path);
     try (FileContent content = FileContent.of(file)) {
       var plain = new Metered(content.plain());
       return switch (content.kind()) {
@@ -121,46 +125,75 @@ final class StrayLogs {
         case IDLE ->
             isNamedAsAnArchive(name)
                 || (Compression.of(name) == null
-                    ? hasOtherLines(name, plain)
+                    ? hasOtherLines(path, plain)
                     : !isCopy(namesakeOf(name), plain));
-        case NO_LOG -> isNamedAsAnArchive(name) || hasOtherLines(name, plain);
+        case NO_LOG -> isNamedAsAnArchive(name) || hasOtherLines(path, plain);
         case PROGRAM -> isNamedAsAnArchive(name);
       };
     }
   }
 
-  /** A program's output may repeat its own log, or all of them. */
-  private boolean hasOtherLines(String name, InputStream plain) throws IOException {
+  /**
+   * Text may quote the logs. Processes may log the very same lines, so what may be a whole log must
+   * be its namesake's, or begin all of them.
+   */
+  private boolean hasOtherLines(String path, InputStream plain) throws IOException {
+    if (DOCUMENT_NAME.matcher(path).find()) {
+      return false;
+    }
     EmbeddedLines lines = EmbeddedLines.ofText(plain);
     if (bytesLeft < 0) {
       return true;
     }
-    if (!lines.showALog()
-        || namesakeOf(name) instanceof Archive.Entry own && checksumOf(own) == lines.checksum()) {
+    if (!lines.showALog() || lines.onlySet() && !logsMentionAny(lines.variables())) {
       return false;
     }
-    long ofAll = 0;
-    for (Archive.Entry log : logsByProcess.values()) {
-      ofAll += checksumOf(log);
-    }
-    return logsByProcess.size() < 2 || ofAll != lines.checksum();
-  }
-
-  private long checksumOf(Archive.Entry log) throws IOException {
-    if (!checksums.containsKey(log.path())) {
-      bytesLeft += MOST_EXPANSION * log.size();
-      try (FileContent content = FileContent.of(open(log))) {
-        checksums.put(log.path(), EmbeddedLines.ofLog(new Metered(content.plain())).checksum());
+    Archive.Entry own = writerOf(path);
+    if (own != null) {
+      match(lines, own);
+      if (lines.areInThatLog()) {
+        return false;
       }
     }
-    return checksums.get(log.path());
+    for (Archive.Entry log : logsByProcess.values()) {
+      if (!log.equals(own)) {
+        match(lines, log);
+      }
+    }
+    boolean isOfAll =
+        own == null ? lines.beginEachOfSeveralLogs() : lines.areAllEventsOfSeveralLogs();
+    return !lines.areInThoseLogs() || lines.mayBeAWholeLog() && !isOfAll;
+  }
+
+  /** Its namesake, also for {@code n1-stdout.txt} and {@code n1/stdout}. Null if there is none. */
+  private Archive.Entry writerOf(String path) {
+    return namesakeOf(nameOf(path)) instanceof Archive.Entry log
+        ? log
+        : logsByProcess.get(nameOf(STREAM_SUFFIX.matcher(path).replaceFirst("")));
+  }
+
+  private static String nameOf(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  private void match(EmbeddedLines lines, Archive.Entry log) throws IOException {
+    try (FileContent content = contentOf(log)) {
+      lines.match(new Metered(content.plain()));
+    }
+  }
+
+  private FileContent contentOf(Archive.Entry log) {
+    if (budgeted.add(log.path())) {
+      bytesLeft += MOST_EXPANSION * log.size();
+    }
+    return FileContent.of(open(log));
   }
 
   /** A process shares some variable with the others, and settings don't. */
   private boolean logsMentionAny(List<String> names) throws IOException {
     var wanted = new HashSet<>(names);
     for (Archive.Entry log : logsByProcess.values()) {
-      try (FileContent content = FileContent.of(open(log))) {
+      try (FileContent content = contentOf(log)) {
         if (FileContent.hasAnyVariable(new Metered(content.plain()), wanted)) {
           return true;
         }
@@ -173,9 +206,8 @@ final class StrayLogs {
     var plain = new BufferedInputStream(archive);
     try (ArchiveInputStream<?> entries = entriesOf(plain)) {
       while (archive.nextOf(entries) instanceof ArchiveEntry entry) {
-        String name = entry.getName().substring(entry.getName().lastIndexOf('/') + 1);
         var content = new Metered(entries);
-        if (holdsOtherLogs(name, CloseShieldInputStream.wrap(content), depth)) {
+        if (holdsOtherLogs(entry.getName(), CloseShieldInputStream.wrap(content), depth)) {
           return true;
         }
         IOUtils.consume(content);

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each file of a run is read, rejected, or known by its content to hold no other log. */
@@ -141,6 +142,68 @@ class StrayLogsTest {
     files.put("all.txt", twice);
     assertThat(Traces.read(RunSource.ofLogs("r", files)).warnings()).isEmpty();
     files.put("all.txt", twice + "c | {\"set\":{\"x\":1}}");
+    assertThatThrownBy(() -> Traces.read(RunSource.ofLogs("r", files)))
+        .hasMessageContaining("would be left out");
+  }
+
+  /** I, 1, 2 and E stand for the lines that both logs have, and a semicolon for a line's end. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | report.txt   | a.jsonl:1  I;b.jsonl:2  <1>
+          false | test.txt     | the last event was <1>
+          false | test.txt     | its tail:;<2>;E
+          false | a.out        | I;<1>;<2>;failed at <2>
+          false | a-stdout.txt | I;<1>;<2>;E
+          false | a/stdout     | I;<1>;<2>;E
+          false | all.txt      | I;I;<1>;<1>;<2>
+          false | README       | as in;    {"set": {"x": 7}}
+          false | README.md    | I;<1>;E
+          false | server.log   | {"set":{"color":"red"}};{"set":{"color":"blue"}}
+          true  | c.out        | I;<1>
+          true  | c.out        | <1>
+          true  | c.out        | at noon <1>;at one <2>
+          true  | c.out        | at noon {"seq":9,"set":{"x":1}}
+          true  | c.out        | {"seq":1,"set":{"color":"red"}}
+          true  | a-2.out      | I;<1>;<2>;E
+          true  | a/c.out      | I;<1>;<2>;E
+          true  | a.out        | I;<1>;restarted;I;<1>
+          true  | all.txt      | I;I;I;<1>;<1>;<1>
+          """)
+  void textMayQuoteTheLogsButHoldNoOther(boolean stray, String name, String lines)
+      throws Exception {
+    String log = spelledOut("I;<1>;<2>;E;");
+    RunSource run =
+        RunSource.ofLogs(
+            "r", Map.of("a.jsonl", log, "b.jsonl", log, name, spelledOut("starting;" + lines)));
+    if (stray) {
+      assertThatThrownBy(() -> Traces.read(run)).hasMessageContaining("would be left out");
+    } else {
+      assertThat(Traces.read(run).warnings()).isEmpty();
+    }
+  }
+
+  private static String spelledOut(String lines) {
+    return lines
+        .replace("I", "{\"init\":{\"x\":0}}")
+        .replaceAll("<(\\d+)>", "{\"seq\":$1,\"set\":{\"x\":$1}}")
+        .replace("E", "{\"end\":2}")
+        .replace(';', '\n');
+  }
+
+  @Test
+  void longOutputMayStopEarlyButNotDiffer() throws Exception {
+    var start = new StringBuilder();
+    for (int seq = 1; seq < 70_000; seq++) {
+      start.append('<').append(seq).append(">;");
+    }
+    Map<String, String> files = new HashMap<>();
+    files.put("a.jsonl", spelledOut(start + "<70000>;{\"end\":70000};"));
+    files.put("a.out", spelledOut("starting;" + start));
+    assertThat(Traces.read(RunSource.ofLogs("r", files)).warnings()).isEmpty();
+    files.merge("a.out", "{\"seq\":70000,\"set\":{\"x\":0}}", String::concat);
     assertThatThrownBy(() -> Traces.read(RunSource.ofLogs("r", files)))
         .hasMessageContaining("would be left out");
   }
