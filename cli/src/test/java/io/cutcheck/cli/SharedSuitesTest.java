@@ -112,6 +112,12 @@ class SharedSuitesTest {
           0 | {"set":{"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":2},"waits":{"2":0}}}
           0 | {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}}
           1 | {"set":{"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
+          0 | {"set":{"holder":{"x":"t1","y":"t1"},"waits":{"t2":"x","t3":"y"}}} {"set":{"waits":{"t2":null,"t3":null}}} {"set":{"holder":{"x":"t2"}}} {"set":{"holder":{"y":"t3"}}}
+          1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"}}}
+          1 | {"set":{"holder":{"0":1,"8":3}}} {"set":{"holder":{"0":2}}} {"set":{"waits":{"3":0,"1":8}}}
+          1 | {"set":{"holder":{"7":0,"8":3}}} {"set":{"holder":{"7":2}}} {"set":{"waits":{"3":7,"0":8}}}
+          0 | {"set":{"holder":{"0":1},"waits":{"0":0}}} {"set":{"holder":{"0":0},"waits":{"0":null}}} {"set":{"holder":{"0":null}}} {"set":{"holder":{"0":2}}}
+          0 | {"set":{"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":0}}} {"set":{"holder":{"5":3}}}
           """)
   void theDeadlockSuitesPassOnlyWhatTheyCanSee(int exit, String lines, @TempDir Path run)
       throws IOException {
