@@ -16,8 +16,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Plain HTTP calls to one node, as curl would make them. */
@@ -26,8 +24,6 @@ record Api(URI node) {
 
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-  private static final Map<String, Integer> DELETIONS = new ConcurrentHashMap<>();
 
   /** What came back. */
   record Answer(HttpResponse<byte[]> response) {
@@ -101,21 +97,8 @@ record Api(URI node) {
     return HttpRequest.newBuilder(URI.create(node + path)).timeout(Duration.ofMinutes(3));
   }
 
-  /** It does what a 428 asks for, but only if that path has been sent a DELETE before. */
   Answer send(HttpRequest.Builder request) throws Exception {
-    HttpRequest plain = request.build();
-    String call = plain.method() + " " + plain.uri().getPath();
-    if ("DELETE".equals(plain.method())) {
-      DELETIONS.merge(call, 1, Integer::sum);
-    }
-    var answer = new Answer(HTTP.send(plain, BodyHandlers.ofByteArray()));
-    if (answer.status() != 428 || DELETIONS.getOrDefault(call, 0) < 2) {
-      return answer;
-    }
-    String position = persist("/v1/cluster/position").json().path("position").asText();
-    return new Answer(
-        HTTP.send(
-            request.header("Cutcheck-Sent-At", position).build(), BodyHandlers.ofByteArray()));
+    return new Answer(HTTP.send(request.build(), BodyHandlers.ofByteArray()));
   }
 
   /** The first answer that is not 503, as a client gets it that heeds Retry-After. */

@@ -373,7 +373,16 @@ class LateCallsTest {
         .as("every route that writes needs a case here")
         .isEqualTo(writingRoutes());
     for (JsonNode run : get("/v1/runs?prefix=" + prefix).make().path("runs")) {
-      delete("/v1/runs/" + run.asText()).make();
+      // Some were deleted before and are back, so a plain call would get 428.
+      Api api = cluster.api(0);
+      HttpRequest.Builder deletion = api.request(at(run.asText())).DELETE();
+      Eventually.holds(
+          "the deletion of " + run,
+          () -> {
+            int status = api.send(deletion.setHeader("Cutcheck-Sent-At", position())).status();
+            assertThat(status).isIn(204, 503);
+            return status == 204;
+          });
     }
   }
 
@@ -432,8 +441,11 @@ class LateCallsTest {
   }
 
   private static String sentNow() {
-    String position = get("/v1/cluster/position").make().path("position").asText();
-    return "Cutcheck-Sent-At: " + position + "\r\n";
+    return "Cutcheck-Sent-At: " + position() + "\r\n";
+  }
+
+  private static String position() {
+    return get("/v1/cluster/position").make().path("position").asText();
   }
 
   private static Case manyRuns(String run) throws Exception {
