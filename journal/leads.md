@@ -16,6 +16,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A leader of 3.0 drops a night's `withheld` failures.
 - A misnamed log with an unknown key, and a `.tar.gpg`, were each once ignored in silence.
 - Where every night has one name, a muted fingerprint may hide the history of its question's others.
+- A link still fills a batch through a node of 3.0. `register_clients_are_ordered` needs only one ordered pair.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
 **Others**
@@ -23,6 +24,8 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A run that 3.0 has stored can still strand on small nodes.
 - An earlier engine's lost report stays 503 if its witness is not found again. Its open questions could be decided apart from it.
 - After a node's death, the longest wait of a full-size run is [8 s more than under 3.0](promise-checks.md#a-night-with-a-killed-node).
+- A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
+- An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
 - With three zones, a full holder that is alone in its zone may never be replaced.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.
 - All teams' writers share one allowance of memory. A cluster refuses a suite of over 500,000 tokens that `check` takes.

@@ -207,12 +207,12 @@ All but the last have had [a second reading](nights-by-fingerprint.md#a-second-r
 | --- | --- | --- |
 | `FolderOfRunsTest` | names and counts no longer make runs. Its cases of archives inside a run moved to `StrayLogsTest` | yes; two cases that had been dropped are back |
 | `ManyRunsTest`, `ShiVizFilesTest`, `ProcessLogTest`, `ResultPathsTest` | they expect a refusal, where they expected a guess or a warning | yes |
-| `RunWarningsTest` | a misnamed log rejects its run, and an empty file of that name warns | not yet |
-| `ObjectStoreTest` | a node on a bucket has `store/ensemble.json`, and nothing else there | not yet |
-| `RebuildCommandTest`'s first case | it waits for the runs' checks. A batch's summary ignores `wait`, so under load the gate came too early | not yet |
-| `TreeLockTest` | it has a member of its own, in place of the fixture's, whose sessions end at any moment | not yet |
+| `RunWarningsTest` | a misnamed log rejects its run, and an empty file of that name warns | [yes](strict-tests.md) |
+| `ObjectStoreTest` | a node on a bucket has `store/ensemble.json`, and nothing else there | [yes](strict-tests.md) |
+| `RebuildCommandTest`'s first case | it waits for the runs' checks. A batch's summary ignores `wait`, so under load the gate came too early | [yes](strict-tests.md) |
+| `TreeLockTest` | it has a member of its own, in place of the fixture's, whose sessions end at any moment | [yes](strict-tests.md) |
 | `GateBrowserTest`'s Cancel | its query is spelt otherwise than the suite's. It failed once under load, probably because it resumed that search and ended unseen. That cause is not proved | yes; [the race remained](nights-by-fingerprint.md#a-second-reading-of-the-changed-tests), and the query now has a budget without end |
-| `test_all_old_programs_refuse_the_upgraded_cluster` | its second reading expects no doubt, since the first has accepted it | not yet |
+| `test_all_old_programs_refuse_the_upgraded_cluster` | its second reading expects no doubt, since the first has accepted it | [yes](strict-tests.md) |
 
 A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **still laxer** than P53: any earlier `DELETE` of that path excuses it, whether or not the thing is back.
 

@@ -6,7 +6,7 @@ Model-reviewed, by somebody who wrote none of them. "Ran" is said where a test w
 
 | test | how | outcome |
 | --- | --- | --- |
-| 428 in `Api` | ran | **Open: it can hide a wrong 428.** Any earlier `DELETE` of the path excuses one, even a refused one, or one to another cluster. Without the repetition, three cases of `LateCallsTest` get a right 428 in their clean-up. Date that, and drop the repetition |
+| 428 in `Api` | ran | It could hide a wrong 428, since any earlier `DELETE` of the path excused one. The repetition is gone, and the clean-up of `LateCallsTest`, which rightly got some, is dated |
 | 428 in `audit/api.py` and `race_clients.py` | read | **Open**, likewise. No rule reads `dated_after_428`. One must require a deletion and a return that may both have come before. `RunIdentityTest` holds P53 without faults (ran) |
 | `TreeImportTest` | read | Right: the old value was [the bug](bugs/upgrade-swaps-verdicts-of-suite-named-v1.md) |
 | `RunWarningsTest` | read | Stricter: exit code 2 without `--strict`, and the warning is still tried |
@@ -14,7 +14,7 @@ Model-reviewed, by somebody who wrote none of them. "Ran" is said where a test w
 | `RebuildCommandTest`'s wait | read | Right: it waits for both runs of the batch |
 | `TreeLockTest` | read | Right: a member of its own stands for those left out |
 | `accepted=True` | read | Right: it skips only the acceptance, and all answers are compared |
-| two lines of `differences.py` | read | The places are right, since an open check ends. **Open:** they take any value, where the numbers should only grow |
+| two lines of `differences.py` | read | The places are right, since an open check ends. **Open:** they take any value. They can't be required to grow, since both versions end that check by themselves, and each has been seen to fall |
 | `IncludesTest` | read | Only additions since 3.0 |
 | `LogHistory`, `LogProcessesTest`, `RebuildTest` | read | Right: they require the refusal before they force, and the same calls afterwards. Blank keepers now cost a `--force` |
 | `aNodeThatKnowsOnlyEarlierRestores…` | read | As strict about loss, **weaker about availability**: the second case requires a stop, and empties the node. That is [the fix's cost](bugs/forced-rebuild-leaves-no-margin.md) |

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.CancelDrain;
+import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
@@ -265,6 +267,28 @@ class SpreadTest {
 
           stores.drain(others);
           assertThat(node.call(toggle)).isTrue();
+        });
+  }
+
+  @Test
+  void aDeadZoneThatWasDrainedHoldsUpNoPack() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          String[] dead = {"b0", "b1", "c0", "c1"};
+          for (String id : dead) {
+            var leave = new Leave(id, cluster.node(id).peers().self().incarnation());
+            cluster.node(id).kill();
+            stores.catalog().execute(leave);
+          }
+          stores.sleep(30);
+          stores.drain(dead);
+          var catalog = cluster.node("a0").catalog();
+          catalog.execute(new CancelDrain(Call.at(catalog.barrier()), null));
+
+          RunClient.uploadPack(cluster, stores, "r", 3, file -> file).getFirst().delete();
+          stores.sleep(120);
+          PackTest.assertOnlyUsedBytesAreKept(stores);
         });
   }
 

@@ -18,10 +18,11 @@ public record CancelDrain(Call call, List<String> nodes) implements Command<Void
     long at = call.set(tx, before.at(), !left.equals(before.nodes()), "the list of draining nodes");
     new DrainList(left, without(before.givenUp()), at).write(tx);
 
-    // Or a drained node or machine would be waited for again once its name is off the list.
+    // Or a drained node, machine or zone would be waited for again once its name is off the list.
     for (String node : before.nodes()) {
       if (!left.contains(node) && !NodeRow.isUp(tx, node)) {
         NodeLimits.TABLE.delete(tx, node);
+        NodeRow.TABLE.get(tx, node).ifPresent(row -> NodeRow.TABLE.put(tx, row.retired(), node));
       }
     }
     Terms terms = Terms.read(tx);

@@ -47,4 +47,8 @@ public record NodeRow(
   NodeRow down() {
     return new NodeRow(id, incarnation, url, zone, works, formatLevel, false, runsZooKeeper);
   }
+
+  NodeRow retired() {
+    return new NodeRow(id, incarnation, url, zone, false, formatLevel, false, runsZooKeeper);
+  }
 }
