@@ -13,11 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,11 +34,13 @@ final class RunSender implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  /** The run is null if the pattern matches nothing. */
+  private record Match(S3Location pattern, S3Location run) {}
+
   private final BatchUploader uploader;
   private final ExecutorService senders;
   private final Semaphore callsOfMany = new Semaphore(MOST_CALLS_OF_MANY, true);
-  private final Map<Delivery, S3Location> inBuckets = new HashMap<>();
-  private final Set<Delivery> unmatched = new HashSet<>();
+  private final Map<Delivery, Match> inBuckets = new HashMap<>();
   private final List<Delivery> runs = new ArrayList<>();
   private final Thread planner = Thread.ofVirtual().unstarted(this::plan);
   private final int parallel;
@@ -56,15 +56,17 @@ final class RunSender implements AutoCloseable {
     runs.add(Delivery.of(name, run));
   }
 
-  void add(S3Location run) {
-    runs.add(Delivery.of(run.name(), null));
-    inBuckets.put(runs.getLast(), run);
+  /** The batch hears of a pattern without matches like a run that is rejected. */
+  void add(S3Location pattern, List<S3Location> matches) {
+    if (matches.isEmpty()) {
+      add(pattern.name(), new Match(pattern, null));
+    }
+    matches.forEach(run -> add(run.name(), new Match(pattern, run)));
   }
 
-  /** The batch hears of it like a run that is rejected. */
-  void addUnmatched(S3Location pattern) {
-    add(pattern);
-    unmatched.add(runs.getLast());
+  private void add(String name, Match match) {
+    runs.add(Delivery.of(name, null));
+    inBuckets.put(runs.getLast(), match);
   }
 
   /** Starts on all that were added, and returns them. */
@@ -180,12 +182,12 @@ final class RunSender implements AutoCloseable {
   }
 
   private NamedResult upload(Delivery run) throws IOException, InterruptedException {
-    if (unmatched.contains(run)) {
-      return uploader.unmatched(inBuckets.get(run));
+    if (inBuckets.get(run) instanceof Match match) {
+      return match.run == null
+          ? uploader.unmatched(match.pattern)
+          : uploader.upload(match.run, match.pattern);
     }
-    return run.path() == null
-        ? uploader.upload(inBuckets.get(run))
-        : uploader.upload(run.name(), run.path());
+    return uploader.upload(run.name(), run.path());
   }
 
   private Map<String, NamedResult> sendTogether(List<Delivery> some)

@@ -178,7 +178,9 @@ final class SubmitCommand implements Callable<Integer> {
   private int upload(Suite questions) throws IOException, InterruptedException {
     var uploader =
         new BatchUploader(
-            cluster, new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()));
+            cluster,
+            new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()),
+            declaredRuns != null);
     try (var sender = new RunSender(uploader, parallel > 0 ? parallel : usualParallel())) {
       var inBuckets = new ArrayList<S3Location>();
       for (String argument : runs) {
@@ -187,10 +189,7 @@ final class SubmitCommand implements Callable<Integer> {
           if (named.isEmpty() && batch == null) {
             throw new UsageError("cutcheck: nothing matches " + argument);
           }
-          if (named.isEmpty()) {
-            sender.addUnmatched(S3Location.parse(argument));
-          }
-          named.forEach(sender::add);
+          sender.add(S3Location.parse(argument), named);
           inBuckets.addAll(named);
         } else {
           localRuns.get(argument).forEach(run -> sender.add(nameOf(run), run));

@@ -60,6 +60,37 @@ class LackingRunsTest {
   }
 
   @Test
+  void aLinkIsKnownInEveryFolderThatItsRunHasComeFrom() throws Exception {
+    List<Path> copies = List.of(run("g/night/g-1", '.'), run("g/artifacts/g-1", '.'));
+    for (Path copy : copies) {
+      assertThat(gate("g", copy, "--runs=2")).isEqualTo(3);
+    }
+
+    for (Path copy : copies) {
+      assertThat(gate("g", Files.createSymbolicLink(copy.resolveSibling("g-latest"), copy)))
+          .as("a link to %s", copy)
+          .isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aPatternIsMendedByTheLinksThatItFindsLater() throws Exception {
+    Path pattern = folder.resolve("h/links/*");
+    assertThat(gate("h", pattern)).isEqualTo(2);
+
+    Files.createDirectories(pattern.getParent());
+    Files.createSymbolicLink(pattern.resolveSibling("h-1"), run("h/real/h-1", '.'));
+    assertThat(gate("h", pattern)).isZero();
+  }
+
+  @Test
+  void aSizeThatIsDeclaredLaterTakesThePlaceOfAPatternsRejection() throws Exception {
+    assertThat(gate("i", folder.resolve("i/missing/*"))).isEqualTo(2);
+    assertThat(gate("i", run("i/there/i-1", '.'), "--runs=2")).isEqualTo(3);
+    assertThat(gate("i", run("i/there/i-2", '.'))).isZero();
+  }
+
+  @Test
   void aRunWhoseTagsAreTooLongForAnyNodeIsRejectedUntilItComesAgain() throws Exception {
     Path run = run("d/d-1", '.');
     assertThat(gate("d", run, "--tag=note=" + "語".repeat(1000))).isNotZero();

@@ -278,6 +278,27 @@ class ObjectStoreTest {
     }
   }
 
+  @Test
+  void aPatternWithoutRunsIsNotMendedByAnotherInItsFolder() throws Exception {
+    try (var s3 = startS3();
+        var cluster =
+            TestCluster.up(
+                folder.resolve("cluster"),
+                1,
+                "--store-endpoint=" + s3.endpoint(),
+                "--source-bucket=s3://logs/night")) {
+      var team = new Team("pay", folder, List.of("--server=" + cluster.servers()));
+      Path night = Files.createDirectories(s3.folder().resolve("logs/night"));
+      Files.move(team.runs(".").getFirst(), night.resolve("x86-1"));
+
+      assertThat(team.night("a", "", "s3://logs/night/arm-*").exit()).isEqualTo(2);
+      assertThat(team.night("a", "", "s3://logs/night/x86-*").exit()).isEqualTo(2);
+
+      Files.move(team.runs(".").getFirst(), night.resolve("arm-1"));
+      assertThat(team.night("a", "", "s3://logs/night/arm-*").exit()).isZero();
+    }
+  }
+
   private TestS3 startS3() throws IOException {
     return TestS3.start(Ran.REPOSITORY, folder, FreePorts.freeBlock(1));
   }

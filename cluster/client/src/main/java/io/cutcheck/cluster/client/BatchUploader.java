@@ -30,8 +30,11 @@ import java.util.Set;
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
  * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}.
+ *
+ * @param isSizeDeclared whether the batch is known to be short without a pattern's runs. It is then
+ *     not told of one that matches nothing, which a node of 3.0 would hold against it for good
  */
-public record BatchUploader(ClusterClient cluster, UploadOptions options) {
+public record BatchUploader(ClusterClient cluster, UploadOptions options, boolean isSizeDeclared) {
   private static final String NO_TAR = "These logs could not be packed.\n";
   private static final int ROUNDS = 3;
 
@@ -161,23 +164,31 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Tells the batch of a pattern that matches nothing in a bucket. */
   public NamedResult unmatched(S3Location pattern) throws IOException, InterruptedException {
-    return unmatched(pattern.name(), pattern, Origins.of(pattern));
+    return unmatched(pattern.name(), pattern, Origins.of(pattern, pattern));
   }
 
   private NamedResult unmatched(String name, Object pattern, UploadOrigin folder)
       throws IOException, InterruptedException {
-    withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
+    if (!isSizeDeclared) {
+      withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
+    }
     return malformed(name, "nothing matches " + pattern);
   }
 
   private BatchUploader withoutTags() {
     return new BatchUploader(
-        cluster, new UploadOptions(options.suite(), options.batch(), Map.of(), options.altered()));
+        cluster,
+        new UploadOptions(options.suite(), options.batch(), Map.of(), options.altered()),
+        isSizeDeclared);
   }
 
-  /** Has the cluster fetch a tar or a folder of logs from a bucket. */
-  public NamedResult upload(S3Location logs) throws IOException, InterruptedException {
-    return send(logs.name(), noBody(), logs, Origins.of(logs));
+  /**
+   * Has the cluster fetch a tar or a folder of logs from a bucket. The pattern that has matched it
+   * may be its own name.
+   */
+  public NamedResult upload(S3Location logs, S3Location pattern)
+      throws IOException, InterruptedException {
+    return send(logs.name(), noBody(), logs, Origins.of(logs, pattern));
   }
 
   /**

@@ -9,7 +9,10 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Tells a cluster where this client has taken a run from. The Python client does the same. */
+/**
+ * Tells a cluster where this client has taken a run from. The Python client does the same, without
+ * patterns.
+ */
 final class Origins {
   private static final String MACHINE = machine();
 
@@ -18,15 +21,18 @@ final class Origins {
   static UploadOrigin of(Path logs) throws IOException {
     Path real = Files.exists(logs) ? logs.toRealPath() : logs.toFile().getCanonicalFile().toPath();
     String folder = real.getParent() + "/";
+    Path given = logs.toAbsolutePath().normalize();
     return UploadOrigin.hashed(
-        MACHINE + folder,
-        folder + RunCopies.stemOf(String.valueOf(real.getFileName())),
-        logs.toAbsolutePath().normalize().toString());
+            MACHINE + folder,
+            folder + RunCopies.stemOf(String.valueOf(real.getFileName())),
+            given.toString())
+        .foundBy(MACHINE + given.getParent() + "/");
   }
 
-  static UploadOrigin of(S3Location logs) {
+  static UploadOrigin of(S3Location logs, S3Location pattern) {
     String folder = logs.parent() + "/";
-    return UploadOrigin.hashed(folder, folder + RunCopies.stemOf(logs.name()), logs.toString());
+    return UploadOrigin.hashed(folder, folder + RunCopies.stemOf(logs.name()), logs.toString())
+        .foundBy(UploadOrigin.EVERY_RUN.equals(pattern.name()) ? folder : pattern.toString());
   }
 
   private static String machine() {

@@ -11,7 +11,8 @@ import java.util.StringJoiner;
  * Where a client has taken a run from. Its name does not tell: two shards may use one, and one run
  * may have two. Clients send it as three short hashes.
  *
- * @param sender the machine, and the folder that has the run
+ * @param sender the machine, and the folder that has the run. After a {@code _} follows the pattern
+ *     that has led to it, unless that is all of this folder
  * @param place the run's path, with links followed, and without what only tells its form
  * @param path the one that the client was given, or empty. Two names for one such path are two
  *     runs, as from a harness that reuses its folder
@@ -20,7 +21,7 @@ import java.util.StringJoiner;
 public record UploadOrigin(String sender, String place, String path, String name) {
   private static final String RULE = "\\w{1,32}(\\.\\w{1,32}){1,2}";
 
-  /** An upload of this name, without a body, says that its folder has no run. */
+  /** An upload of this name, without a body, says that its pattern matches no run. */
   public static final String EVERY_RUN = "*";
 
   public static UploadOrigin hashed(String sender, String place, String path) {
@@ -56,13 +57,29 @@ public record UploadOrigin(String sender, String place, String path, String name
         .map(parts -> new UploadOrigin(parts[0], parts[1], parts.length > 2 ? parts[2] : "", null));
   }
 
+  /** A pattern that stands for a whole folder is given like that folder's sender. */
+  public UploadOrigin foundBy(String pattern) {
+    String hash = hash(pattern, 8);
+    return hash.equals(folder())
+        ? this
+        : new UploadOrigin(folder() + "_" + hash, place, path, name);
+  }
+
+  public String folder() {
+    return sender.split("_", 2)[0];
+  }
+
+  public String pattern() {
+    return sender.substring(sender.indexOf('_') + 1);
+  }
+
   public UploadOrigin alsoNamed(String run) {
     return new UploadOrigin(sender, place, path, run);
   }
 
   /** Whether this may be that run again, mended or packed. */
   public boolean repeats(UploadOrigin other) {
-    return sender.equals(other.sender) && place.equals(other.place);
+    return folder().equals(other.folder()) && place.equals(other.place);
   }
 
   private static String hash(String text, int digits) {

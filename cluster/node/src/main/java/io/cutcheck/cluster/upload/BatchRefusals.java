@@ -52,12 +52,13 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
   /** For a pattern that has matched no run in the folder of that origin. */
   public void unmatched(Call call, String batch, UploadOrigin folder) throws Unavailable {
     String message =
-        "a folder of runs was missing or empty; send runs from that folder, or delete the batch";
+        "a pattern matched no run; send runs by that pattern, declare the batch's size, or delete"
+            + " the batch";
     catalog.execute(
         new Reject(
             call,
             batch,
-            Rejections.ofFolder(folder),
+            Rejections.ofPattern(folder),
             null,
             Rejections.problem("malformed", message),
             timeOfDay(clock)));

@@ -39,6 +39,10 @@ public record DeclareBatch(
             base == null ? said.base() : base,
             runs == null ? said.runs() : said.runs().set(tx, call, runs, "the size of " + batch),
             said.stopped());
+    if (runs != null) {
+      Rejections.forgetPatterns(tx, row);
+      row = BatchTable.require(tx, batch);
+    }
     BatchEnds.await(tx, row.with(declared), false);
     return new Declared(BatchTable.put(tx, row.with(declared)), old == null, false);
   }

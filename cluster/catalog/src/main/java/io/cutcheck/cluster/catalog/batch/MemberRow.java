@@ -29,10 +29,14 @@ public record MemberRow(
    * What this batch was last sent.
    *
    * @param tarHash null unless the stored run has the same logs in another tar
-   * @param origin or null
+   * @param origins those that its own name has come from, the earliest first
    * @param digest that of the logs, or null
    */
-  public record Sent(String tarHash, UploadOrigin origin, String digest) {}
+  public record Sent(String tarHash, List<UploadOrigin> origins, String digest) {
+    public Sent {
+      origins = Objects.requireNonNullElse(origins, List.of());
+    }
+  }
 
   public MemberRow {
     sent = Objects.requireNonNullElse(sent, new Sent(null, null, null));

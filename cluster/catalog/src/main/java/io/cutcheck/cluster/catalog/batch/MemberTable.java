@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.common.UploadOrigin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ public final class MemberTable {
   private static final Table<String> BY_PLACE = new Table<>("member-place", String.class);
 
   private static final int MOST_WARNINGS = 3;
+  private static final int MOST_ORIGINS = 100;
 
   private MemberTable() {}
 
@@ -44,6 +46,7 @@ public final class MemberTable {
     MemberRow old =
         own.or(() -> twins.stream().filter(MemberRow::expired).findFirst()).orElse(null);
     String hash = run.facts().tar().hash();
+    MemberRow before = old;
     if (old != null && old.expired()) {
       old = takePlace(tx, upload, old, hash) ? old : null;
     }
@@ -53,14 +56,16 @@ public final class MemberTable {
             : upload.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
     Tags tags = (old == null ? Tags.NONE : old.tags()).with(tx, upload.call(), upload);
     int events = run.facts().events();
-    UploadOrigin told = upload.call().origin();
-    // A member keeps the path that its own name came by, so that a link is known each time.
-    UploadOrigin origin =
-        old != null && (told == null || told.name() != null) ? old.sent().origin() : told;
     String digest = upload.digest() == null && old != null ? old.sent().digest() : upload.digest();
+    List<UploadOrigin> known =
+        before != null && Objects.equals(digest, before.sent().digest())
+            ? before.sent().origins()
+            : List.of();
     var sent =
         new MemberRow.Sent(
-            hash.equals(upload.receivedHash()) ? null : upload.receivedHash(), origin, digest);
+            hash.equals(upload.receivedHash()) ? null : upload.receivedHash(),
+            origins(known, upload.call().origin()),
+            digest);
     put(
         tx,
         batch,
@@ -70,6 +75,16 @@ public final class MemberTable {
         .filter(twin -> MEMBERS.has(tx, row.id(), twin.run()))
         .findFirst()
         .ifPresent(twin -> Rejections.countedTwice(tx, upload, twin.run()));
+  }
+
+  /**
+   * A link may lead to any place that the run has come from. The link's own path is not kept, so
+   * that it is known each time. What is told may be null.
+   */
+  private static List<UploadOrigin> origins(List<UploadOrigin> known, UploadOrigin told) {
+    return told == null || known.contains(told) || told.name() != null && !known.isEmpty()
+        ? known
+        : Stream.concat(known.stream().limit(MOST_ORIGINS - 1), Stream.of(told)).toList();
   }
 
   /**
@@ -136,13 +151,12 @@ public final class MemberTable {
         .findFirst();
   }
 
-  private static Optional<Key> placeKey(long batchId, MemberRow member) {
-    MemberRow.Sent sent = member.sent();
-    return sent.origin() == null || sent.digest() == null
-        ? Optional.empty()
-        : Optional.of(
-            BY_PLACE.key(
-                batchId, sent.origin().place(), sent.digest(), sent.origin().path(), member.run()));
+  private static Stream<Key> placeKeys(long batchId, MemberRow member) {
+    String digest = member.sent().digest();
+    return digest == null
+        ? Stream.empty()
+        : member.sent().origins().stream()
+            .map(it -> BY_PLACE.key(batchId, it.place(), digest, it.path(), member.run()));
   }
 
   public static void put(Transaction tx, String name, MemberRow member) {
@@ -150,7 +164,7 @@ public final class MemberTable {
     MemberRow old = MEMBERS.get(tx, batch.id(), member.run()).orElse(null);
     Optional.ofNullable(old).ifPresent(it -> unindex(tx, batch.id(), it));
     MEMBERS.put(tx, member, batch.id(), member.run());
-    placeKey(batch.id(), member).ifPresent(key -> tx.write(key, CatalogCodec.write(member.run())));
+    placeKeys(batch.id(), member).forEach(key -> tx.write(key, CatalogCodec.write(member.run())));
     TagIndex.update(tx, member.run(), indexed(old), indexed(member));
     BatchTable.put(tx, counting(counting(batch, old, -1), member, 1));
   }
@@ -217,7 +231,7 @@ public final class MemberTable {
     if (member.expired()) {
       ExpiredMembers.remove(tx, batchId, member.run());
     }
-    placeKey(batchId, member).ifPresent(key -> tx.write(key, null));
+    placeKeys(batchId, member).forEach(key -> tx.write(key, null));
   }
 
   private static Tags indexed(MemberRow member) {

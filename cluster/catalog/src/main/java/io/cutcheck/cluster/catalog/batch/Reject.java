@@ -20,7 +20,7 @@ public record Reject(
   @Override
   public Void apply(Transaction tx) {
     BatchRow row = BatchTable.open(tx, call, batch, time);
-    if (run != null && Rejections.isOfFolder(run) && row.declared().runs().value() != null) {
+    if (run != null && Rejections.isOfPattern(run) && row.declared().runs().value() != null) {
       return null; // The batch is short without those runs, and a retry may send them from
       // anywhere.
     }

@@ -44,13 +44,24 @@ public final class Rejections {
     return "logs+" + (receivedHash == null ? "unread" : receivedHash.substring(0, HASH_DIGITS));
   }
 
-  /** The name of that for a folder which had no run. Any run from that folder mends it. */
-  public static String ofFolder(UploadOrigin origin) {
-    return FOLDER + origin.sender();
+  /** The name of that for a pattern which matched no run. Any run that it finds mends it. */
+  public static String ofPattern(UploadOrigin origin) {
+    return FOLDER + origin.pattern();
   }
 
-  static boolean isOfFolder(String label) {
-    return label.startsWith(FOLDER);
+  /** Those of a run that is called "folder" begin alike. */
+  static boolean isOfPattern(String label) {
+    return label.startsWith(FOLDER) && label.substring(FOLDER.length()).matches("[0-9a-f]+");
+  }
+
+  /** For a batch that declares its size, and so is short while it lacks those runs. */
+  static void forgetPatterns(Transaction tx, BatchRow batch) {
+    REJECTIONS
+        .between(tx, REJECTIONS.key(batch.id(), FOLDER), REJECTIONS.key(batch.id(), FOLDER + "g"))
+        .map(entry -> entry.value().name())
+        .filter(Rejections::isOfPattern)
+        .toList()
+        .forEach(label -> remove(tx, batch.name(), label));
   }
 
   static String again(String run) {
@@ -83,7 +94,9 @@ public final class Rejections {
     var own = List.of(upload.run(), again(upload.run()));
     var labels = new ArrayList<>(own);
     labels.add(ofLogs(upload.receivedHash()));
-    Optional.ofNullable(upload.call().origin()).map(Rejections::ofFolder).ifPresent(labels::add);
+    if (upload.call().origin() instanceof UploadOrigin origin) {
+      labels.addAll(List.of(ofPattern(origin), FOLDER + origin.folder()));
+    }
     Stream.concat(
             OtherNames.in(tx, REJECTIONS, batch, upload.run()),
             Optional.ofNullable(upload.call().origin()).map(UploadOrigin::name).stream())
