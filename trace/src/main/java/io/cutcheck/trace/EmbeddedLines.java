@@ -161,12 +161,14 @@ final class EmbeddedLines {
 
   private static final class Splitter {
     private static final String CITED = ".jsonl:";
+    private static final Pattern COLOUR = Pattern.compile("\\e\\[[0-9;]*[mK]");
 
     private final byte[] chunk = new byte[1 << 13];
     private final byte[] object = new byte[FileContent.HEAD_BYTES];
     private final Consumer<Line> lines;
     private int length;
     private int citedLength;
+    private boolean suffixed;
     private Margin margin = Margin.NONE;
     private long bytesRead;
 
@@ -181,20 +183,27 @@ final class EmbeddedLines {
         endLine();
         return false;
       }
-      for (int at = 0; at < bytes; at++) {
-        // Zero bytes are passed over, for UTF-16 and for the hole in a rotated file.
-        if (chunk[at] != 0) {
-          add(chunk[at]);
-        }
-      }
+      add(chunk, bytes);
       bytesRead += bytes;
       return true;
+    }
+
+    private void add(byte[] text, int bytes) {
+      for (int at = 0; at < bytes; at++) {
+        // Zero bytes are passed over, for UTF-16 and for the hole in a rotated file.
+        if (text[at] != 0) {
+          add(text[at]);
+        }
+      }
     }
 
     private void add(byte next) {
       if (next == '\n' || next == '\r') {
         endLine();
       } else if (length == 0 && next != '{') {
+        addToMargin(next);
+      } else if (length == 1 && next > ' ' && next != '"') {
+        length = 0;
         addToMargin(next);
       } else if (length < object.length) {
         object[length++] = next;
@@ -214,16 +223,32 @@ final class EmbeddedLines {
     }
 
     void endLine() {
-      Set<String> keys = length == 0 ? Set.of() : FileContent.tellingKeysOf(object, length);
-      if (!keys.isEmpty() && margin != Margin.CITATION) {
-        var crc = new CRC32C();
-        crc.update(object, 0, length);
-        long hash = crc.getValue() + ((long) length << Integer.SIZE);
-        lines.accept(new Line(new String(object, 0, length, ISO_8859_1), keys, margin, hash));
+      String text = new String(object, 0, length, ISO_8859_1);
+      byte[] printed = FileContent.printedIn(text);
+      if (length > 0 && margin != Margin.CITATION) {
+        offer(FileContent.endOfObject(text));
       }
       length = 0;
       citedLength = 0;
       margin = Margin.NONE;
+      if (printed.length > 0) {
+        add(printed, printed.length);
+        endLine();
+      }
+    }
+
+    /** Words after an object make it a mention, unless they followed an {@code init} too. */
+    private void offer(int end) {
+      Set<String> keys = end == 0 ? Set.of() : FileContent.tellingKeysOf(object, end);
+      String rest = new String(object, end, length - end, ISO_8859_1);
+      boolean alone = COLOUR.matcher(rest).replaceAll("").isBlank();
+      suffixed |= !alone && keys.contains("init");
+      if (!keys.isEmpty() && (alone || suffixed && rest.charAt(0) <= ' ')) {
+        var crc = new CRC32C();
+        crc.update(object, 0, end);
+        long hash = crc.getValue() + ((long) end << Integer.SIZE);
+        lines.accept(new Line(new String(object, 0, end, ISO_8859_1), keys, margin, hash));
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -174,6 +175,27 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
         }
       }
       return false;
+    }
+  }
+
+  /** Where the object ends that the text starts with, or 0 if it does not. */
+  static int endOfObject(String text) {
+    try (JsonParser json = JSON.createParser(text.toCharArray())) {
+      json.nextToken();
+      return (int) json.skipChildren().currentLocation().getCharOffset();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  /** What a container printed, from a line of Docker's json-file. Empty for any other line. */
+  static byte[] printedIn(String line) {
+    try {
+      return line.startsWith("{\"log\":\"")
+          ? JSON.readTree(line.getBytes(ISO_8859_1)).path("log").asText().getBytes(UTF_8)
+          : new byte[0];
+    } catch (IOException _) {
+      return new byte[0];
     }
   }
 

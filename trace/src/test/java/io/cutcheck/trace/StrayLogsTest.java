@@ -52,6 +52,10 @@ class StrayLogsTest {
         arguments("b.dated", bytes("2027 start\n{\"set\":{\"x\":1}}")),
         arguments("b.header", bytes("{\"level\":\"info\"}\r\n" + TEXT)),
         arguments("b.pod", bytes(TEXT.replaceAll("(?m)^", "2027-01-09T11:00:00Z stdout F "))),
+        arguments("b.colour", bytes(TEXT.replaceAll(".+", "\033[32m$0\033[0m"))),
+        arguments("b.context", bytes(TEXT.replaceAll(".+", "INFO {} {node=b} $0"))),
+        arguments("b.suffix", bytes(TEXT.replaceAll(".+", "INFO $0 (Node.java:41)"))),
+        arguments("b-json.log", inDockersForm()),
         arguments("b.utf16", ("starting\n" + TEXT).getBytes(UTF_16)),
         arguments("a.out", bytes("restarted\n{\"set\":{\"x\":2}}\n")),
         arguments("idle.json", bytes("{\"init\":{\"x\":1}}")),
@@ -98,6 +102,11 @@ class StrayLogsTest {
         arguments("store.log", bytes("12:00 got {\"set\":{\"k\":1}}\n12:01 got {\"set\":{}}\n")),
         arguments(
             "cut.gz", Arrays.copyOf(compressed("gz", bytes("started\n".repeat(99_999))), 900)),
+        arguments("a.docker", inDockersForm()),
+        arguments("a.colour", bytes(TEXT.replaceAll(".+", "\033[32m$0\033[0m"))),
+        arguments("a.padded", bytes(TEXT.replaceAll(".+", "INFO $0 "))),
+        arguments("test.py", bytes(TEXT.replaceAll(".+", "write('$0')"))),
+        arguments("test.txt", bytes("expected {\"seq\":1,\"set\":{\"x\":5}} here\n".repeat(2))),
         arguments("core.7", bytes("\177ELF\n" + TEXT)),
         arguments("times.json", bytes("{\"end\":1799020800,\"label\":\"nightly\"}")),
         arguments("options.json", bytes("{\"init\":true}")),
@@ -183,6 +192,11 @@ class StrayLogsTest {
     } else {
       assertThat(Traces.read(run).warnings()).isEmpty();
     }
+  }
+
+  private static byte[] inDockersForm() {
+    return bytes(
+        TEXT.replace("\"", "\\\"").replaceAll(".+", "{\"log\":\"$0\\\\n\",\"stream\":\"stdout\"}"));
   }
 
   private static String spelledOut(String lines) {
