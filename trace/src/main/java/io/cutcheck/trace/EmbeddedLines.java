@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** The lines of a log among other text, as in a program's output with a banner or with prefixes. */
 final class EmbeddedLines {
-  private static final int MOST_OTHER_BYTES = 4 << 20;
+  static final int MOST_OTHER_BYTES = 4 << 20;
   private static final int MOST_KEPT_LINES = 1 << 16;
   private static final Pattern FIRST_SEQ = Pattern.compile("\"seq\"\\s*:\\s*1\\b");
 
@@ -165,6 +166,7 @@ final class EmbeddedLines {
 
     private final byte[] chunk = new byte[1 << 13];
     private final byte[] object = new byte[FileContent.HEAD_BYTES];
+    private final Matcher firstKey = FileContent.FIRST_KEY.matcher("");
     private final Consumer<Line> lines;
     private int length;
     private int citedLength;
@@ -225,7 +227,7 @@ final class EmbeddedLines {
     void endLine() {
       String text = new String(object, 0, length, ISO_8859_1);
       byte[] printed = FileContent.printedIn(text);
-      if (length > 0 && margin != Margin.CITATION) {
+      if (length > 0 && margin != Margin.CITATION && firstKey.reset(text).lookingAt()) {
         offer(FileContent.endOfObject(text));
       }
       length = 0;

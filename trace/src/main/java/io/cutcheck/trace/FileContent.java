@@ -83,6 +83,11 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   static final Set<String> ACTIONS = Set.of("init", "set", "send", "recv", "recv_again");
   private static final Set<String> REMARKS = Set.of("end", "seq", "label", "ts", "meta");
 
+  /** Spares most other lines a parser. */
+  static final Pattern FIRST_KEY =
+      Pattern.compile(
+          "\\{\\s*\"(?:%s|%s)\"".formatted(String.join("|", ACTIONS), String.join("|", REMARKS)));
+
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
@@ -191,7 +196,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   /** What a container printed, from a line of Docker's json-file. Empty for any other line. */
   static byte[] printedIn(String line) {
     try {
-      return line.startsWith("{\"log\":\"")
+      return line.startsWith("{\"log\":") && line.lastIndexOf('{') > 0
           ? JSON.readTree(line.getBytes(ISO_8859_1)).path("log").asText().getBytes(UTF_8)
           : new byte[0];
     } catch (IOException _) {

@@ -36,6 +36,7 @@ final class StrayLogs {
   private static final int MOST_NESTED_ARCHIVES = 4;
   private static final long FREE_BYTES = 1 << 30;
   private static final int MOST_EXPANSION = 100;
+  private static final int MOST_GZIP_EXPANSION = 1032;
 
   /** The library keeps an entry's headers in memory. A zip's directory counts as headers too. */
   private static final int MOST_HEADER_BYTES = 16 << 20;
@@ -83,6 +84,8 @@ final class StrayLogs {
       return false;
     }
     bytesLeft += MOST_EXPANSION * file.size();
+    // The start of each text is searched, however well it is packed.
+    bytesLeft += Math.min(EmbeddedLines.MOST_OTHER_BYTES, MOST_GZIP_EXPANSION * file.size());
     try {
       return holdsOtherLogs(file.path(), open(file), 0);
     } catch (IOException

@@ -223,6 +223,16 @@ class StrayLogsTest {
   }
 
   @Test
+  void manyProcessesMayHaveRepetitiveOutput() throws Exception {
+    byte[] output = compressed("gz", bytes("connection refused, retrying\n".repeat(150_000)));
+    Map<String, byte[]> files = new HashMap<>(Map.of("a.jsonl", LOG));
+    for (int process = 0; process < 400; process++) {
+      files.put("n" + process + ".out.gz", output);
+    }
+    assertThat(Traces.read(RunSource.ofFiles("r", files)).warnings()).isEmpty();
+  }
+
+  @Test
   void aRunThatWasStoredWithOneStaysReadableAndWarns() throws Exception {
     RunSource stored = RunSource.ofTar("r", tar(Map.of("a.jsonl", LOG, "b.json", LOG)));
 
