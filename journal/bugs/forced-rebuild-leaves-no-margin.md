@@ -27,4 +27,4 @@ The second case of the latter required that the returning node stop nothing, whi
 
 ## Cost
 
-That stop. If the keepers have lost their rows too, nothing tells the two restores apart, and `--force` takes the higher one.
+That stop. If neither a keeper nor the archive that is replayed knows the lower one, nothing tells the two restores apart, and `--force` takes the higher one.

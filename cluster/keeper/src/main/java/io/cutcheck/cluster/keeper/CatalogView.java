@@ -48,6 +48,14 @@ record CatalogView(Rows rows, BlockId at) {
         && HistoryTable.openAt(rows, block.position()) == block.open();
   }
 
+  /** Whether this history has passed the position of that block, if any, without it. */
+  boolean hasSkipped(Sighting block) {
+    return block != null
+        && block.position() <= at.position()
+        && block.cluster() == at.cluster()
+        && !includes(block);
+  }
+
   /** Whether a cluster that was at these ZooKeeper servers is this one, or was given up for it. */
   boolean accountsForCluster(long id) {
     return id == 0

@@ -93,7 +93,6 @@ final class Rebuild {
     try (DraftRows rows = emptyRows()) {
       RebuildSource source = RebuildSource.survey(context, chain.head().block());
       source.replay(rows);
-      source.requireNoOtherRestore(rows);
       source.doubtBackup(repair.backupOf(), rows);
       if (source.doubts().isEmpty()) {
         if (isOfOtherCluster(repair.backupOf(), rows)) {
@@ -189,26 +188,26 @@ final class Rebuild {
       what = "the rows that " + further.get().node() + " has up to " + further.get().at();
     }
     what += repair.backup() == null ? "" : ", and not from the backup";
-    // A backup implies force. A lone snapshot may be what an interrupted rebuild made of that
-    // backup.
-    if (!repair.force()
-        && (repair.backup() == null
-            || source.chain().last().isPresent()
-            || isOfOtherCluster(repair.backupOf(), replayed)
-            || replayed.read(source::foreignStores).inWords().isPresent())) {
-      throw new RebuildRefused(
-          "nothing was rebuilt, because acknowledged calls may be missing: %s. Start the missing nodes and try again%s. With --force, the cluster goes on from %s"
-              .formatted(
-                  String.join("; ", source.doubts()),
-                  source.end().isEmpty()
-                      ? ", put back the `archive` folders beside `store`, or give --backup"
-                      : "",
-                  what));
-    }
     try (DraftRows copy = emptyRows()) {
       if (further.isPresent()) {
         further.get().copyTo(copy, context);
-        source.requireNoOtherRestore(copy);
+        source.requireNoOtherRestore(copy, further.get().node());
+      }
+      // A backup implies force. A lone snapshot may be what an interrupted rebuild made of that
+      // backup.
+      if (!repair.force()
+          && (repair.backup() == null
+              || source.chain().last().isPresent()
+              || isOfOtherCluster(repair.backupOf(), replayed)
+              || replayed.read(source::foreignStores).inWords().isPresent())) {
+        throw new RebuildRefused(
+            "nothing was rebuilt, because acknowledged calls may be missing: %s. Start the missing nodes and try again%s. With --force, the cluster goes on from %s"
+                .formatted(
+                    String.join("; ", source.doubts()),
+                    source.end().isEmpty()
+                        ? ", put back the `archive` folders beside `store`, or give --backup"
+                        : "",
+                    what));
       }
       DraftRows rows = further.isPresent() ? copy : replayed;
       jump(rows, source);
@@ -223,6 +222,7 @@ final class Rebuild {
     } catch (IOException e) {
       throw unreadableBackup(e);
     }
+    source.requireNoOtherRestore(rows, "the backup");
     if (!repair.force()
         && rows.read(source::foreignStores).inWords().orElse(null) instanceof String foreign) {
       throw new RebuildRefused(

@@ -38,6 +38,9 @@ final class RebuildSource {
   private final Map<String, LogCall.Sightings> sightings;
   private final List<String> doubts;
 
+  /** The last forced rebuild in the archive, or null. Known after {@link #replay}. */
+  private Sighting archivedRestore;
+
   private RebuildSource(LogContext context, LogBlock head, OptionalLong cluster, BlockId givenUp)
       throws IOException, InterruptedException {
     this.context = context;
@@ -142,6 +145,13 @@ final class RebuildSource {
 
   /** Fills empty rows. */
   void replay(DraftRows rows) throws IOException, InterruptedException {
+    replayChain(rows);
+    doubtStores(rows);
+    archivedRestore = rows.view(CatalogView::forced);
+    requireNoOtherRestore(rows, "the archive");
+  }
+
+  private void replayChain(DraftRows rows) throws IOException, InterruptedException {
     end().ifPresent(end -> rows.moveTo(BlockId.origin(end.cluster())));
     if (chain.snapshot().orElse(null) instanceof Snapshot snapshot) {
       rows.moveTo(snapshot.at());
@@ -149,7 +159,6 @@ final class RebuildSource {
     }
     if (!(chain.last().orElse(null) instanceof LogBlock last)) {
       doubts.add(end().isPresent() ? "only a snapshot is left" : "no archive is left");
-      doubtStores(rows);
       return;
     }
     if (!rows.at().equals(last.id())) {
@@ -165,7 +174,6 @@ final class RebuildSource {
           doubt(view, last.home());
           return null;
         });
-    doubtStores(rows);
   }
 
   /** A backup, which may be null, is a witness like any node. */
@@ -178,31 +186,32 @@ final class RebuildSource {
 
   /**
    * Of two forced rebuilds that knew nothing of each other, the abandoned one may have the higher
-   * positions. So these rows may not replace a keeper's that come from another such rebuild. In a
-   * bucket the pointers tell which came last.
+   * positions. So these rows may not replace a keeper's, or an archive, of another such rebuild.
+   *
+   * @param origin what to call the rows if no node has them
    */
-  void requireNoOtherRestore(DraftRows rows) throws IOException, InterruptedException {
-    if (context.archive() instanceof BucketArchive
-        || !(rows.view(CatalogView::forced) instanceof Sighting own)) {
+  void requireNoOtherRestore(DraftRows rows, String origin)
+      throws IOException, InterruptedException {
+    // A crash may have taken a keeper's rows back to just before the block that marks the force.
+    Sighting own = rows.view(view -> view.forced() == null ? view.sighting() : view.forced());
+    if (own == null) {
       return;
     }
     var forced = context.ask(List.copyOf(sightings.keySet()), LogCall.FORCED, context.keeper());
     var others = new ArrayList<String>();
     var these = new ArrayList<String>();
     for (String node : sightings.keySet()) {
-      if (forced.get(node) instanceof Sighting its
-          && its.cluster() == own.cluster()
-          && its.position() < own.position()
-          && !rows.view(view -> view.includes(its))) {
+      if (rows.view(view -> view.hasSkipped(forced.get(node)))) {
         others.add(node);
       } else if (sightings.get(node).hasReached(own)) {
         these.add(node);
       }
     }
-    if (!others.isEmpty()) {
+    if (!others.isEmpty() || rows.view(view -> view.hasSkipped(archivedRestore))) {
       throw new RebuildRefused(
-          "nothing was rebuilt, because the nodes come from two restores that knew nothing of each other: %s from one, and %s from the other. Stop the nodes of the restore that you give up, move all but `store` out of their folders, start them, and repeat this"
-              .formatted(others, these.isEmpty() ? "the archive" : these));
+          "nothing was rebuilt, because what is left comes from two restores that knew nothing of each other: %s from one, and %s from the other. Stop the nodes of the restore that you give up, move all but `store` out of their folders, start them, and repeat this without its backups. If its archive is in a bucket, see \"Restore a second time\" in docs/recovery.md"
+              .formatted(
+                  others.isEmpty() ? "the archive" : others, these.isEmpty() ? origin : these));
     }
   }
 

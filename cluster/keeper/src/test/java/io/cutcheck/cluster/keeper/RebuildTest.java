@@ -31,6 +31,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -529,6 +530,89 @@ class RebuildTest {
           log.awaitWhole();
           log.cluster.clock().sleep(Duration.ofMinutes(1));
           assertThat(names(log, "n3")).containsExactly("a", "b", "c");
+        });
+  }
+
+  private static void restoreFromNothing(SimulatedLog log, Optional<Path> backup) throws Exception {
+    blank(log, log.nodes);
+    log.bucket.objects().clear();
+    log.startAll();
+    log.rebuild("n0", false, backup);
+    log.awaitWhole();
+  }
+
+  /** What is left of a restore whose positions are higher than those of the one in use. */
+  private record Abandoned(SimulatedLog.Disk keeper, Optional<Path> backup) {}
+
+  private static Abandoned abandonARestore(SimulatedLog log, int calls) throws Exception {
+    Optional<Path> first = backup(log);
+    restoreFromNothing(log, first);
+    restoreFromNothing(log, backup(log));
+    for (int call = 0; call < calls; call++) {
+      append(log, "abandoned" + call);
+    }
+    log.awaitWhole();
+    var left = new Abandoned(log.copyOfDisk("n2"), backup(log));
+    restoreFromNothing(log, first);
+    append(log, "live");
+    log.awaitWhole();
+    return left;
+  }
+
+  /** After few calls, the keeper's disk may have only the snapshot with which its restore began. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "false, 50", "true, 50"})
+  void aKeeperOfAnAbandonedRestoreDoesNotReplaceTheBucketsCatalog(
+      boolean othersAreBlank, int calls) {
+    play(
+        3,
+        Home.BUCKET,
+        log -> {
+          Abandoned left = abandonARestore(log, calls);
+          if (othersAreBlank) {
+            blank(log, log.nodes);
+          } else {
+            log.kill("n2");
+          }
+          log.setDisk("n2", left.keeper());
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          for (boolean force : List.of(true, false)) {
+            assertThatThrownBy(() -> log.rebuild("n0", force, NO_BACKUP))
+                .isInstanceOf(RebuildRefused.class)
+                .hasMessageContainingAll("two restores", "[n2] from");
+          }
+
+          log.kill("n2");
+          log.setDisk("n2", log.blankDisk());
+          log.startAll();
+          log.rebuild("n0", true, NO_BACKUP);
+          log.awaitWhole();
+          assertThat(names(log, "n2")).containsExactly("a", "b", "live");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISKS", "BUCKET"})
+  void aBackupOfAnAbandonedRestoreDoesNotReplaceTheArchive(Home home) {
+    play(
+        3,
+        home,
+        log -> {
+          Abandoned left = abandonARestore(log, 1);
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          assertThatThrownBy(() -> log.rebuild("n0", false, left.backup()))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("two restores", "the backup from the other");
+
+          log.rebuild("n0", false, NO_BACKUP);
+          log.awaitWhole();
+          assertThat(names(log, "n2")).containsExactly("a", "b", "live");
         });
   }
 
