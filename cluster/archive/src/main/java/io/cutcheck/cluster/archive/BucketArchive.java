@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /** The archive in a bucket. {@link BucketKeys} has its layout. */
@@ -51,6 +52,15 @@ public final class BucketArchive implements LogArchive {
 
   public boolean has(LogBlock block) throws IOException {
     return has(block.home(), block.id());
+  }
+
+  /** Whether any cluster has left files of runs here. It lists them all. */
+  public boolean hasRuns() throws IOException {
+    var found = new AtomicBoolean();
+    bucket.list(
+        BucketKeys.RUNS,
+        object -> found.compareAndSet(false, BucketKeys.isFileOfRun(object.key())));
+    return found.get();
   }
 
   @Override

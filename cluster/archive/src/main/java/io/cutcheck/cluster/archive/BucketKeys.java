@@ -22,7 +22,11 @@ final class BucketKeys {
 
   static final String LOG = "log/";
 
+  /** Where the store keeps the runs' files, beside the archive. */
+  static final String RUNS = "runs/";
+
   private static final Pattern BLOCK = Pattern.compile("log/([0-9]{6,18})/([0-9]{18})");
+  private static final Pattern RUN_FILE = Pattern.compile(RUNS + "[^/]+/[0-9a-f]{64}-[0-9a-f.-]+");
   private static final Pattern ROWS = Pattern.compile("([0-9]{18})-[0-9a-f]{64}");
 
   /** The place of a block. */
@@ -51,6 +55,10 @@ final class BucketKeys {
     return parts.matches()
         ? Optional.of(new Slot(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2))))
         : Optional.empty();
+  }
+
+  static boolean isFileOfRun(String key) {
+    return RUN_FILE.matcher(key).matches();
   }
 
   static String rows(long cluster) {

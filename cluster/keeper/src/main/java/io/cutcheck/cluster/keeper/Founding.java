@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
+import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Answer;
 import io.cutcheck.cluster.catalog.Row;
@@ -116,6 +117,8 @@ final class Founding {
         base = Optional.of(rows.storeIn(context.archive(), FormatLevel.FIRST));
         session.prove();
         context.origin().stored();
+      } else if (context.archive() instanceof BucketArchive bucket && bucket.hasRuns()) {
+        throw new WentBack(bucket.location() + " has runs, but the keepers know of none");
       } else if (!wanted) {
         return false;
       }

@@ -651,6 +651,29 @@ class RebuildTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void blankNodesFoundNoClusterOnABucketThatHasOnlyRunsLeft(boolean isOfARun) {
+    play(
+        3,
+        Home.BUCKET,
+        log -> {
+          blank(log, log.nodes);
+          log.bucket.objects().clear();
+          String leaf = isOfARun ? "ab".repeat(32) + "-7.0123456789ab" : "notes.txt";
+          log.bucket.objects().put("runs/a/" + leaf, new byte[1]);
+          log.startAll();
+          if (isOfARun) {
+            log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+            assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
+                .isInstanceOf(RebuildRefused.class);
+            log.rebuild("n0", true, NO_BACKUP);
+          }
+          append(log, "c");
+          assertThat(log.read("n1", new Ledger.GetState()).forcedAt() > 0).isEqualTo(isOfARun);
+        });
+  }
+
   @Test
   void aCopyOfTheBucketNeedsForceAndIsThenTheClustersOwn() {
     play(
