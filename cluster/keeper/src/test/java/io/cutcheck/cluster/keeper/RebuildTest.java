@@ -559,7 +559,7 @@ class RebuildTest {
     return left;
   }
 
-  /** After few calls, the keeper's disk may have only the snapshot with which its restore began. */
+  /** After few calls, the keeper's disk may have no rows, or only its restore's first ones. */
   @ParameterizedTest
   @CsvSource({"false, 1", "true, 1", "false, 50", "true, 50"})
   void aKeeperOfAnAbandonedRestoreDoesNotReplaceTheBucketsCatalog(
@@ -577,15 +577,17 @@ class RebuildTest {
           log.setDisk("n2", left.keeper());
           log.startAll();
           log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
-          for (boolean force : List.of(true, false)) {
-            assertThatThrownBy(() -> log.rebuild("n0", force, NO_BACKUP))
-                .isInstanceOf(RebuildRefused.class)
-                .hasMessageContainingAll("two restores", "[n2] from");
+          if (left.keeper().rows().recover().stream()
+              .anyMatch(rows -> ReplayedRows.positionOf(rows.view()).isPresent())) {
+            for (boolean force : List.of(true, false)) {
+              assertThatThrownBy(() -> log.rebuild("n0", force, NO_BACKUP))
+                  .isInstanceOf(RebuildRefused.class)
+                  .hasMessageContainingAll("two restores", "[n2] from");
+            }
+            log.kill("n2");
+            log.setDisk("n2", log.blankDisk());
+            log.startAll();
           }
-
-          log.kill("n2");
-          log.setDisk("n2", log.blankDisk());
-          log.startAll();
           log.rebuild("n0", true, NO_BACKUP);
           log.awaitWhole();
           assertThat(names(log, "n2")).containsExactly("a", "b", "live");
