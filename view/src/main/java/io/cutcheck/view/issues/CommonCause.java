@@ -93,15 +93,20 @@ public record CommonCause(NightFailures night) {
   }
 
   private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, Likeness enough) {
-    return causes.stream()
-        .map(Fingerprint::question)
-        .anyMatch(
-            question ->
-                effects.stream()
-                        .map(night.failures::get)
-                        .mapToInt(it -> it.runsAtLeast(enough, question))
-                        .sum()
-                    >= LEAST_SHARE_RELATED * runs(effects));
+    List<Fingerprint> compared =
+        effects.stream().filter(it -> night.failures.get(it).isCompared).toList();
+    double least = LEAST_SHARE_RELATED * runs(compared);
+    return !compared.isEmpty()
+        && causes.stream()
+            .map(Fingerprint::question)
+            .distinct()
+            .anyMatch(
+                question ->
+                    compared.stream()
+                            .map(night.failures::get)
+                            .mapToInt(it -> it.runsAtLeast(enough, question))
+                            .sum()
+                        >= least);
   }
 
   private int runs(List<Fingerprint> prints) {

@@ -35,7 +35,7 @@ public final class NightFailures {
     /** By another question and a likeness, in how many of these runs that fails too, so alike. */
     private final Map<String, int[]> alike = new HashMap<>();
 
-    private final boolean isCompared;
+    final boolean isCompared;
 
     Occurrences(String example, String suite, boolean isCompared) {
       this.isCompared = isCompared;

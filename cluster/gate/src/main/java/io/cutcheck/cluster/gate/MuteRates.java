@@ -65,6 +65,11 @@ final class MuteRates {
     return new Rate(failure.failed(), failure.runs());
   }
 
+  private static MutedFailure withRate(MutedFailure it, Rate rate) {
+    return new MutedFailure(
+        it.question(), it.wording(), it.key(), rate.failed(), rate.runs(), it.line(), it.guessed());
+  }
+
   static boolean isBeyond(Rate rate, Rate muted) {
     return rate.exceeds(muted, rate.isRare() ? FailureSeries.CHANCE_OF_SURGE : CHANCE);
   }
@@ -127,8 +132,8 @@ final class MuteRates {
   static List<MutedFailure> storedFor(String line, IssueRow issue, List<Night> nights) {
     List<MutedFailure> own =
         issue.mute().value().failures().stream().filter(it -> line.equals(it.line())).toList();
-    List<MutedFailure> since = firstSeen(own, nights);
-    since.removeAll(Set.copyOf(firstSeen(own, beforeMute(issue, nights))));
+    List<MutedFailure> since =
+        firstSeen(own.stream().filter(MutedFailure::guessed).toList(), nights);
     return adjusted(own, since, Rate.LOWEST_FIRST.reversed());
   }
 
@@ -159,7 +164,7 @@ final class MuteRates {
         .map(
             it ->
                 rates.get(Way.of(it)) instanceof Rate other && order.compare(other, rateOf(it)) >= 0
-                    ? Way.of(it).at(other, it.line())
+                    ? withRate(it, other)
                     : it)
         .toList();
   }

@@ -83,7 +83,13 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
           .map(
               it ->
                   new MutedFailure(
-                      it.question(), it.wording(), it.key(), had.failed(), had.runs(), had.line()))
+                      it.question(),
+                      it.wording(),
+                      it.key(),
+                      had.failed(),
+                      had.runs(),
+                      had.line(),
+                      true))
           .forEach(reworded::add);
     }
     List<MutedFailure> elsewhere = MuteRates.measure(null, reworded, batches(_ -> true));

@@ -300,7 +300,7 @@ class RegressionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 0, false", "2, 4, false", "20, 4, false", "20, 4, true"})
+  @CsvSource({"2, 0, false", "2, 4, false", "20, 4, false", "20, 4, true", "20, 203, false"})
   void aNarrowedQuestionDoesNotKeepTheWideOnesMute(int inPull, int nights, boolean isMutedAgain)
       throws Exception {
     gate(MAIN, 40, 20);
@@ -316,6 +316,29 @@ class RegressionsTest {
     }
 
     assertThat(gate(MAIN, 40, 25)).isOne();
+  }
+
+  @Test
+  void norIfItIsMutedTwiceBeforeItReachesTheLine() throws Exception {
+    gate(MAIN, 40, 20);
+    played.use(PlayedCatalog.SUITE.replace("p.x", "p.x and p.y"));
+    gate(PULL, 40, 20);
+    mute(0);
+    mute(0);
+
+    assertThat(List.of(gate(MAIN, 40, 2), gate(MAIN, 40, 25))).containsExactly(0, 1);
+  }
+
+  @Test
+  void aMuteKeepsItsRateOnceItsNightsAreOutOfSight() throws Exception {
+    gate(MAIN, 40, 20);
+    mute(0);
+    gate(MAIN, 40, 2);
+    for (int night = 0; night <= ReadRecords.MOST_NIGHTS; night++) {
+      assertThat(gate(MAIN, 40, 20)).as("night %d", night).isZero();
+    }
+
+    assertThat(gate(MAIN, 40, 40)).isOne();
   }
 
   @Test

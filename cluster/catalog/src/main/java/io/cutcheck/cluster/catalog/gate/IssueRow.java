@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.gate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.catalog.call.Setting;
 import java.time.Instant;
 import java.util.List;
@@ -33,9 +34,22 @@ public record IssueRow(
    * One fingerprint of one wording of its question, which {@code failed} of so many runs had.
    *
    * @param line whose rate it is; null for the rate where no line has had the issue
+   * @param guessed whether the line had yet to be asked this wording
    */
   public record MutedFailure(
-      String question, String wording, String key, int failed, int runs, String line) {}
+      String question,
+      String wording,
+      String key,
+      int failed,
+      int runs,
+      String line,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean guessed) {
+    /** One whose rate was measured. */
+    public MutedFailure(
+        String question, String wording, String key, int failed, int runs, String line) {
+      this(question, wording, key, failed, runs, line, false);
+    }
+  }
 
   /**
    * A person's word that two issues have one cause.
