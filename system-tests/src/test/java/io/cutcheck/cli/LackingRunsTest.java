@@ -91,6 +91,13 @@ class LackingRunsTest {
   }
 
   @Test
+  void aShellsUnmatchedPatternIsMendedByASizeButNotByAnotherShard() throws Exception {
+    assertThat(gate("shell", folder.resolve("shell/arm-*"))).isEqualTo(2);
+    assertThat(gate("shell", run("shell/x86-1", '.'))).isEqualTo(2);
+    assertThat(gate("shell", run("shell/arm-1", '.'), "--runs=2")).isZero();
+  }
+
+  @Test
   void aRunWhoseTagsAreTooLongForAnyNodeIsRejectedUntilItComesAgain() throws Exception {
     Path run = run("d/d-1", '.');
     assertThat(gate("d", run, "--tag=note=" + "語".repeat(1000))).isNotZero();

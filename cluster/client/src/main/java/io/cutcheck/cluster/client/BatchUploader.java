@@ -17,7 +17,6 @@ import io.cutcheck.trace.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublisher;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,7 +67,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
 
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
-    if (options.batch() != null && logs.endsWith(UploadOrigin.EVERY_RUN) && !Files.exists(logs)) {
+    if (options.batch() != null && Origins.isUnmatchedPattern(logs)) {
       return unmatched(run, logs, Origins.of(logs));
     }
     try (PackedRun packed = pack(run, logs)) {

@@ -22,11 +22,17 @@ final class Origins {
     Path real = Files.exists(logs) ? logs.toRealPath() : logs.toFile().getCanonicalFile().toPath();
     String folder = real.getParent() + "/";
     Path given = logs.toAbsolutePath().normalize();
+    boolean isPartOfAFolder = isUnmatchedPattern(logs) && !logs.endsWith(UploadOrigin.EVERY_RUN);
     return UploadOrigin.hashed(
             MACHINE + folder,
             folder + RunCopies.stemOf(String.valueOf(real.getFileName())),
             given.toString())
-        .foundBy(MACHINE + given.getParent() + "/");
+        .foundBy(MACHINE + (isPartOfAFolder ? given : given.getParent() + "/"));
+  }
+
+  /** A shell hands over a pattern as it is, if nothing matches it. */
+  static boolean isUnmatchedPattern(Path logs) {
+    return String.valueOf(logs.getFileName()).matches(".*[*?\\[].*") && !Files.exists(logs);
   }
 
   static UploadOrigin of(S3Location logs, S3Location pattern) {
