@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -26,6 +28,9 @@ final class EmbeddedLines {
 
   /** By their hashes, how often the text has lines that no log has been found to have. */
   private final Map<Long, Integer> unmatched = new HashMap<>();
+
+  /** The low bits of those hashes, which spare most lines of a log the map. */
+  private final BitSet sieve = new BitSet();
 
   private long count;
   private boolean tooManyToKeep;
@@ -75,9 +80,13 @@ final class EmbeddedLines {
     return List.copyOf(variables);
   }
 
-  /** Strikes out the lines that this log has. */
-  void match(InputStream log) throws IOException {
-    var splitter = new Splitter(new LogMatcher());
+  /** Strikes out the lines of one log, given their {@link #hash hashes} in order. */
+  LongConsumer matcher() {
+    return new LogMatcher();
+  }
+
+  static void hash(InputStream log, LongConsumer hashes) throws IOException {
+    var splitter = new Splitter(line -> hashes.accept(line.hash()));
     boolean more = true;
     while (more) {
       more = splitter.readSome(log);
@@ -104,11 +113,12 @@ final class EmbeddedLines {
 
   private void add(Line line) {
     count++;
-    sum += line.summand();
+    sum += Math.max(0, line.hash());
     tooManyToKeep |= unmatched.size() == MOST_KEPT_LINES;
     if (!tooManyToKeep) {
       // A later event's number tells it apart, so it may be quoted twice.
       unmatched.merge(line.hash(), 1, line.mayBeFirst() ? Integer::sum : Integer::max);
+      sieve.set((char) line.hash());
     }
     boolean bare = line.margin() == Margin.NONE || line.margin() == Margin.BLANK && count > 1;
     hasBareLine |= bare;
@@ -125,18 +135,20 @@ final class EmbeddedLines {
                 && !Collections.disjoint(line.keys(), FileContent.ACTIONS);
   }
 
-  private final class LogMatcher implements Consumer<Line> {
+  private final class LogMatcher implements LongConsumer {
     private boolean started;
 
     @Override
-    public void accept(Line line) {
-      if (!started && !line.keys().contains("end")) {
-        lacksAStart |= !tooManyToKeep && !unmatched.containsKey(line.hash());
+    public void accept(long hash) {
+      if (!started && hash > 0) {
+        lacksAStart |= !tooManyToKeep && !unmatched.containsKey(hash);
         logsWithLines++;
         started = true;
       }
-      unmatched.computeIfPresent(line.hash(), (_, times) -> times == 1 ? null : times - 1);
-      sum -= line.summand();
+      if (sieve.get((char) hash)) {
+        unmatched.computeIfPresent(hash, (_, times) -> times == 1 ? null : times - 1);
+      }
+      sum -= Math.max(0, hash);
       sumWasMatched |= sum == 0;
     }
   }
@@ -150,13 +162,10 @@ final class EmbeddedLines {
     CITATION
   }
 
+  /** The hash is negative for an {@code end}, which no sum counts. */
   private record Line(String text, Set<String> keys, Margin margin, long hash) {
     boolean mayBeFirst() {
       return !keys.contains("end") && (!keys.contains("seq") || FIRST_SEQ.matcher(text).find());
-    }
-
-    long summand() {
-      return keys.contains("end") ? 0 : hash;
     }
   }
 
@@ -248,7 +257,8 @@ final class EmbeddedLines {
       if (!keys.isEmpty() && (alone || suffixed && rest.charAt(0) <= ' ')) {
         var crc = new CRC32C();
         crc.update(object, 0, end);
-        long hash = crc.getValue() + ((long) end << Integer.SIZE);
+        long hash =
+            (keys.contains("end") ? -1 : 1) * (crc.getValue() + ((long) end << Integer.SIZE));
         lines.accept(new Line(new String(object, 0, end, ISO_8859_1), keys, margin, hash));
       }
     }

@@ -169,17 +169,19 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     }
   }
 
-  /** Whether a log gives a value to one of these. */
-  static boolean hasAnyVariable(InputStream log, Set<String> names) throws IOException {
+  /** Adds those that a log gives a value, and returns how many characters of room are left. */
+  static int addVariables(InputStream log, Set<String> names, int room) throws IOException {
+    int left = room;
     try (JsonParser json = JSON.createParser(log)) {
-      while (json.nextToken() instanceof JsonToken token) {
+      while (left >= 0 && json.nextToken() instanceof JsonToken token) {
         if (token == JsonToken.FIELD_NAME
             && json.getParsingContext().getNestingDepth() == 2
-            && names.contains(json.currentName())) {
-          return true;
+            && !"meta".equals(json.getParsingContext().getParent().getCurrentName())
+            && names.add(json.currentName())) {
+          left -= json.currentName().length();
         }
       }
-      return false;
+      return left;
     }
   }
 

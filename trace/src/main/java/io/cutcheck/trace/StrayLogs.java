@@ -8,12 +8,16 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.apache.commons.compress.archivers.ArchiveEntry;
 import org.apache.commons.compress.archivers.ArchiveInputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
@@ -31,8 +35,14 @@ final class StrayLogs {
   private static final Pattern ARCHIVE_NAME =
       Pattern.compile("(?i)\\.(tar(\\.(gz|zst|xz|bz2|lz4|br))?|tgz|tzst|txz|tbz2?|zip|7z|rar)$");
   private static final Pattern DOCUMENT_NAME = Pattern.compile("(?i)\\.(md|rst|adoc)$");
-  private static final Pattern STREAM_SUFFIX =
-      Pattern.compile("(?i)[-_/](stdout|stderr|output|console)(\\.(txt|log))?(\\.(gz|zst))?$");
+  private static final String STREAM = "(?i:stdout|stderr|output|console|json)";
+  private static final String EXTENSIONS = "(?i:(\\.(txt|log|out))?(\\.(gz|zst))?)$";
+  private static final List<Pattern> OUTPUT_NAMES =
+      List.of(
+          Pattern.compile("(?:^|/)([^/]+)[-_/]" + STREAM + EXTENSIONS),
+          Pattern.compile("(?:^|/)" + STREAM + "[-_.]([^/]+?)" + EXTENSIONS));
+  private static final int MOST_KEPT_HASHES = 1 << 24;
+  private static final int MOST_VARIABLE_CHARS = 1 << 21;
   private static final int MOST_NESTED_ARCHIVES = 4;
   private static final long FREE_BYTES = 1 << 30;
   private static final int MOST_EXPANSION = 100;
@@ -44,7 +54,12 @@ final class StrayLogs {
   private final Map<String, Archive.Entry> logsByProcess = new HashMap<>();
   private final Set<Archive.Content> read = new HashSet<>();
   private final Set<String> budgeted = new HashSet<>();
+  private final Map<String, long[]> hashesByPath = new HashMap<>();
+  private final Set<String> variables = new HashSet<>();
+  private final Set<String> searchedForVariables = new HashSet<>();
   private final Runnable progressHook;
+  private long hashesLeft = MOST_KEPT_HASHES;
+  private int variableCharsLeft = MOST_VARIABLE_CHARS;
   private long bytesLeft = FREE_BYTES;
 
   private StrayLogs(Archive run, Runnable progressHook) {
@@ -118,12 +133,12 @@ final class StrayLogs {
     try (FileContent content = FileContent.of(file)) {
       var plain = new Metered(content.plain());
       return switch (content.kind()) {
-        case LOG -> !isCopy(namesakeOf(name), plain);
+        case LOG -> !isCopy(writerOf(path), plain);
         case ARCHIVE -> depth == MOST_NESTED_ARCHIVES || hasOtherLogs(plain, depth + 1);
         case FOREIGN, DAMAGED -> true;
         case ONLY_INIT ->
-            namesakeOf(name) != null || Archive.matters(name)
-                ? !isCopy(namesakeOf(name), plain)
+            writerOf(path) != null || Archive.matters(name)
+                ? !isCopy(writerOf(path), plain)
                 : logsMentionAny(content.initialNames());
         case IDLE ->
             isNamedAsAnArchive(name)
@@ -168,20 +183,44 @@ final class StrayLogs {
     return !lines.areInThoseLogs() || lines.mayBeAWholeLog() && !isOfAll;
   }
 
-  /** Its namesake, also for {@code n1-stdout.txt} and {@code n1/stdout}. Null if there is none. */
+  /** Its namesake, also for {@code stdout-n1.txt} and {@code n1/stdout}. Null if there is none. */
   private Archive.Entry writerOf(String path) {
-    return namesakeOf(nameOf(path)) instanceof Archive.Entry log
-        ? log
-        : logsByProcess.get(nameOf(STREAM_SUFFIX.matcher(path).replaceFirst("")));
+    Archive.Entry log = namesakeOf(nameOf(path));
+    for (Pattern form : OUTPUT_NAMES) {
+      Matcher name = form.matcher(path);
+      if (log == null && name.find()) {
+        log = logsByProcess.get(name.group(1));
+      }
+    }
+    return log;
   }
 
   private static String nameOf(String path) {
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
+  /** Reads the log only the first time, if there is room for its hashes. */
   private void match(EmbeddedLines lines, Archive.Entry log) throws IOException {
+    LongConsumer matcher = lines.matcher();
+    if (hashesByPath.get(log.path()) instanceof long[] known) {
+      for (long hash : known) {
+        matcher.accept(hash);
+      }
+      return;
+    }
+    LongStream.Builder kept = LongStream.builder();
     try (FileContent content = contentOf(log)) {
-      lines.match(new Metered(content.plain()));
+      EmbeddedLines.hash(new Metered(content.plain()), matcher.andThen(hash -> keep(hash, kept)));
+    }
+    if (hashesLeft >= 0) {
+      hashesByPath.put(log.path(), kept.build().toArray());
+    }
+  }
+
+  private void keep(long hash, LongStream.Builder kept) {
+    hashesLeft--;
+    if (hashesLeft >= 0) {
+      kept.add(hash);
     }
   }
 
@@ -194,15 +233,16 @@ final class StrayLogs {
 
   /** A process shares some variable with the others, and settings don't. */
   private boolean logsMentionAny(List<String> names) throws IOException {
-    var wanted = new HashSet<>(names);
     for (Archive.Entry log : logsByProcess.values()) {
-      try (FileContent content = contentOf(log)) {
-        if (FileContent.hasAnyVariable(new Metered(content.plain()), wanted)) {
-          return true;
+      if (!searchedForVariables.contains(log.path()) && Collections.disjoint(variables, names)) {
+        try (FileContent content = contentOf(log)) {
+          variableCharsLeft =
+              FileContent.addVariables(new Metered(content.plain()), variables, variableCharsLeft);
         }
+        searchedForVariables.add(log.path());
       }
     }
-    return wanted.isEmpty();
+    return names.isEmpty() || variableCharsLeft < 0 || !Collections.disjoint(variables, names);
   }
 
   private boolean hasOtherLogs(Metered archive, int depth) throws IOException {

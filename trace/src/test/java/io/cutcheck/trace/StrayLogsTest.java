@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each file of a run is read, rejected, or known by its content to hold no other log. */
 class StrayLogsTest {
@@ -56,6 +57,8 @@ class StrayLogsTest {
         arguments("b.context", bytes(TEXT.replaceAll(".+", "INFO {} {node=b} $0"))),
         arguments("b.suffix", bytes(TEXT.replaceAll(".+", "INFO $0 (Node.java:41)"))),
         arguments("b-json.log", inDockersForm()),
+        arguments("stdout-b.txt", LOG),
+        arguments("stdout-a.txt", bytes(TEXT + TEXT)),
         arguments("b.utf16", ("starting\n" + TEXT).getBytes(UTF_16)),
         arguments("a.out", bytes("restarted\n{\"set\":{\"x\":2}}\n")),
         arguments("idle.json", bytes("{\"init\":{\"x\":1}}")),
@@ -102,6 +105,9 @@ class StrayLogsTest {
         arguments("store.log", bytes("12:00 got {\"set\":{\"k\":1}}\n12:01 got {\"set\":{}}\n")),
         arguments(
             "cut.gz", Arrays.copyOf(compressed("gz", bytes("started\n".repeat(99_999))), 900)),
+        arguments("a-json.log", inDockersForm()),
+        arguments("stdout-a.txt", LOG),
+        arguments("a-stdout.txt", LOG),
         arguments("a.docker", inDockersForm()),
         arguments("a.colour", bytes(TEXT.replaceAll(".+", "\033[32m$0\033[0m"))),
         arguments("a.padded", bytes(TEXT.replaceAll(".+", "INFO $0 "))),
@@ -166,6 +172,7 @@ class StrayLogsTest {
           false | test.txt     | its tail:;<2>;E
           false | a.out        | I;<1>;<2>;failed at <2>
           false | a-stdout.txt | I;<1>;<2>;E
+          false | stdout-a.txt | I;<1>;<2>;E
           false | a/stdout     | I;<1>;<2>;E
           false | all.txt      | I;I;<1>;<1>;<2>
           false | README       | as in;    {"set": {"x": 7}}
@@ -177,6 +184,9 @@ class StrayLogsTest {
           true  | c.out        | at noon {"seq":9,"set":{"x":1}}
           true  | c.out        | {"seq":1,"set":{"color":"red"}}
           true  | a-2.out      | I;<1>;<2>;E
+          true  | stdout-c.txt | I;<1>;<2>;E
+          true  | stdout-a-2   | I;<1>;<2>;E
+          true  | stdout-a.txt | I;<1>;<2>;<3>
           true  | a/c.out      | I;<1>;<2>;E
           true  | a.out        | I;<1>;restarted;I;<1>
           true  | all.txt      | I;I;I;<1>;<1>;<1>
@@ -228,6 +238,18 @@ class StrayLogsTest {
     Map<String, byte[]> files = new HashMap<>(Map.of("a.jsonl", LOG));
     for (int process = 0; process < 400; process++) {
       files.put("n" + process + ".out.gz", output);
+    }
+    assertThat(Traces.read(RunSource.ofFiles("r", files)).warnings()).isEmpty();
+  }
+
+  /** To read the log for each file would take more than the gigabyte that a search may read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"the last change was <2>", "starting;{\"set\":{\"key#\":1}}"})
+  void manyFilesMayNeedALookAtTheLogs(String text) throws Exception {
+    String log = spelledOut("I;<1>;" + (" ".repeat(1023) + ";").repeat(4096) + "<2>;E;");
+    Map<String, byte[]> files = new HashMap<>(Map.of("a.jsonl.gz", compressed("gz", bytes(log))));
+    for (int file = 0; file < 300; file++) {
+      files.put("test" + file + ".txt", bytes(spelledOut(text).replace("#", "_" + file)));
     }
     assertThat(Traces.read(RunSource.ofFiles("r", files)).warnings()).isEmpty();
   }
