@@ -14,7 +14,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 - Blank nodes on a bucket that has runs but no archive were once ready, and answered 404.
 - A leader of 3.0 drops a night's `withheld` failures.
-- A misnamed log with an unknown key, and a `.tar.gpg`, were each once ignored in silence.
+- A misnamed log with an unknown key, one in `{"MESSAGE": …}`, and a `.tar.gpg`, were each once ignored in silence.
 - Where every night has one name, a muted fingerprint may hide the history of its question's others.
 - A link still fills a batch through a node of 3.0. `register_clients_are_ordered` needs only one ordered pair.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.

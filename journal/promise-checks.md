@@ -632,6 +632,8 @@ The bucket and the upgrades are in [the release checks](release-checks.md).
 | a69feb80 | retention and searches, 310904 | kept |
 | f7dc9e0e | six rounds of faults, 420901 | kept |
 | 8c6c4f75 | `audit upgrade --older` from a69feb80, with `--teams`, 310911 | **no pass**; see below |
+| 332be90c | a record with three zones and 10 faults, 320101 | 37 rules kept |
+| 332be90c | two zones, 8 faults, searches and damaged disks, 320102 | P82 and P100 broken: [full-disk-in-small-zone-stops-catalog](bugs/full-disk-in-small-zone-stops-catalog.md). A rule that wrongly expected 204 for a batch's deletion was corrected, with no second reader. The two records kept 50 promises, and left 81 untried |
 
 That upgrade had three cores for five nodes and all clients. It went through nine steps and the tenth's rebuild, with 21,468 acknowledged runs, and was stopped after an hour, before its closing reads.
 So the rules on lost runs and jobs, which need those reads, failed. No verdict differed from a local one, and the level rose only with the last node. Four more rules failed:

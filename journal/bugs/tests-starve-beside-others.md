@@ -15,10 +15,9 @@ The load was about 80 on 32 cores.
 ## Cause
 
 The last two hold work against the wall clock. With five cores to themselves they take 18 s and 40 s, starts included. `.ci/costs.toml` had too few cores for most
-parts, so too many ran at once.
+parts, so too many ran at once. That they failed for want of cores is inferred from those times.
 
-The first sets a reserve of 8/7 of the free space, on a disk where other tests write and delete gigabytes. Every way to a new copy asks `ScratchFolder.freeBytes`,
-so the free space must have risen by a seventh. That is from reading: the run left no record of it.
+The first was [a bug of the product](report-opens-the-reserve-to-logs.md). It also sets its reserve by the free space, which other tests change by gigabytes.
 
 ## Fix
 

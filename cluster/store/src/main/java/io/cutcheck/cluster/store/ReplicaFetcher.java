@@ -144,8 +144,9 @@ final class ReplicaFetcher {
     if (isNewHere && stopping && peers.workers().size() > request.sources().size()) {
       throw new Unavailable("this node is stopping");
     }
-    // The further files of a run that is here may use some of the reserve.
-    if (isNewHere && !request.owed() && scratch.freeBytes() < wanted.blob().bytes()) {
+    // A folder is no sign that the run is here, since a report alone may have made it.
+    boolean mayUseReserve = request.owed() || Files.exists(disk.folders().path(file));
+    if (!mayUseReserve && scratch.freeBytes() < wanted.blob().bytes()) {
       throw new Unavailable("this node's disk is full");
     }
   }

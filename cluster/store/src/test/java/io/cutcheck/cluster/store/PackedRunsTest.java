@@ -50,4 +50,30 @@ class PackedRunsTest {
           assertThat(runs.getFirst().tryPublish(cluster.node("n0"))).isTrue();
         });
   }
+
+  @Test
+  void aReportOpensTheReserveToNoLogs() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          long free = Files.getFileStore(stores.folderOf("n2")).getUsableSpace();
+          var atReserve = new StoreSettings(3, FORTNIGHT, Duration.ofSeconds(10), free + free / 4);
+          stores.start("n2", "", "n2", atReserve);
+          stores.sleep(20);
+          var run = new RunClient(cluster, stores, "r");
+          assertThat(run.tryUpload(cluster.node("n0"))).isTrue();
+          assertThat(run.tryPublish(cluster.node("n0"))).isTrue();
+          stores.sleep(120);
+
+          try (var files = Files.walk(stores.folderOf("n2"))) {
+            String logs = run.logsFile().blob().hash();
+            assertThat(files.map(Object::toString))
+                .anyMatch(file -> file.contains("runs/r/"))
+                .noneMatch(file -> file.contains(logs));
+          }
+        });
+  }
 }
