@@ -1,4 +1,4 @@
-"""The contract's HTTP calls. Each is made once, never retried here, and recorded with whatever came back."""
+"""The contract's HTTP calls, each recorded with whatever came back. Only a DELETE that gets 428 is repeated here, and its entry says so."""
 import hashlib
 import http.client
 import json
@@ -19,8 +19,6 @@ TIMEOUT_SECONDS = 20
 class Transport:
     """Sends HTTP requests, with the cluster's certificate and a token where it has them."""
 
-    _deleted = []  # The path of every DELETE that any of them has sent.
-
     def __init__(self, credentials=None, role="write", source_address=None):
         self._source = source_address and (source_address, 0)
         self.credentials, self.headers, self.tls = credentials, {}, None
@@ -37,8 +35,6 @@ class Transport:
 
     def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS):
         """The status, headers and body; the status is 0, and the body the reason, if no whole reply came."""
-        if method == "DELETE":
-            self._deleted.append(path)
         connection = self.connect(url, timeout)
         try:
             try:
@@ -47,12 +43,6 @@ class Transport:
                 if connection.sock is None:  # Otherwise the node may have refused without reading the whole body.
                     raise
             reply = connection.getresponse()
-            # Only a deletion that has been sent before may be asked to say when it was sent.
-            if reply.status == 428 and method == "DELETE" and self._deleted.count(path) > 1 and "Cutcheck-Sent-At" not in (headers or {}):
-                status, _, position = asked = self.send(url, "GET", "/v1/cluster/position", None, headers, timeout)
-                if status != 200:
-                    return asked
-                return self.send(url, method, path, body, {**(headers or {}), "Cutcheck-Sent-At": json.loads(position)["position"]}, timeout)
             return reply.status, reply.headers, reply.read()
         except (OSError, http.client.HTTPException) as failure:
             return 0, {}, repr(failure).encode()
@@ -97,8 +87,12 @@ class Api:
         self.transport, self.corpus, self.record = transport, corpus, record
 
     def call(self, op, url, method, path, body=None, headers=None, **facts):
-        start = now()
-        return self._note(op, url, start, *self.transport.send(url, method, path, body, headers), **facts)
+        start, answer = now(), self.transport.send(url, method, path, body, headers)
+        if answer[0] == 428 and method == "DELETE":
+            facts["dated_after_428"] = True
+            if (answer := self.transport.send(url, "GET", "/v1/cluster/position"))[0] == 200:
+                answer = self.transport.send(url, method, path, body, {**(headers or {}), "Cutcheck-Sent-At": json.loads(answer[2])["position"]})
+        return self._note(op, url, start, *answer, **facts)
 
     def _note(self, op, url, start, status, headers, content, **facts):
         entry = dict(op=op, url=url, start=start, end=now(), status=status, **facts)

@@ -2,6 +2,7 @@
 import collections
 
 import flaws
+import undated
 from clients import ACKNOWLEDGED, UNFINISHED, is_final, is_settled, verdicts_of
 from corpus import ad_hoc_key
 from history import FOREVER, SUCCEEDED
@@ -416,6 +417,11 @@ def deleted_runs_stay_deleted(history):
         for upload in history.attempts.get(deletion["run"], [])[:1]:
             if upload["status"] in (200, 409):
                 yield "a deleted run still had its name", upload
+
+
+@promise(53, tried_by="delete")
+def only_what_is_back_gets_428(history):
+    yield from ((flaw, call) for flaw, call in undated.refusals(history.entries, _done_by) if flaw)
 
 
 @promise(58, tried_by="mortal_read")

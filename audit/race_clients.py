@@ -38,7 +38,6 @@ class World:
         self.tls.check_hostname = False
         self.credentials = credentials
         self.numbers, self.query_ids, self.kept, self.versions = itertools.count(), {}, [], []
-        self.deleted = []  # The path of every DELETE that has been sent.
         self.stopping, self.aborted = threading.Event(), threading.Event()
 
     def fresh(self, prefix):
@@ -68,8 +67,6 @@ class Client:
                 connection.connect()
             connection.sock.settimeout(timeout)
             entry["sent"] = True
-            if method == "DELETE":
-                self.world.deleted.append(path)
             connection.putrequest(method, path)
             for header in [("Authorization", "Bearer " + self._token), ("Content-Length", len(body)), *dated] + [("Expect", "100-continue")] * bool(hold):
                 connection.putheader(*header)
@@ -91,8 +88,7 @@ class Client:
             return entry.update(status=0, failure=type(failure).__name__)
         if not response.will_close:
             self._connections[url] = connection
-        # Only a deletion that has been sent before may be asked to say when it was sent.
-        if response.status == 428 and method == "DELETE" and self.world.deleted.count(path) > 1 and not dated:
+        if response.status == 428 and method == "DELETE" and not dated:
             entry["dated_after_428"] = True
             self._attempt(url, "GET", "/v1/cluster/position", b"", timeout, None, asked := {"op": "position"})
             if asked["status"] != 200:

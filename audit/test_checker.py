@@ -195,6 +195,11 @@ def saying(**changes):
 
 # For each promise, changes of one entry that break it.
 BREACHES = {
+    "only_what_is_back_gets_428": [
+        ("delete", dict(dated_after_428=True)),
+        ("cancel", dict(dated_after_428=True)),
+        ("read deleted", dict(op="delete", status=204, dated_after_428=True)),
+    ],
     "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503)), ("describe", dict(status=404))],
     "logs_are_as_uploaded": [
         ("logs", dict(tar="other tar")),
@@ -422,6 +427,9 @@ class CheckerTest(unittest.TestCase):
             for name, change in breaches:
                 with self.subTest(promise, breach=(name, change)):
                     self.assertIn(promise, broken_with({name: change}, strict=True))
+
+    def test_a_name_that_may_be_in_use_again_may_get_428(self):
+        self.assertEqual(broken_by("submitted", dict(op="delete", run="n", status=204, dated_after_428=True)), set())
 
     def test_a_job_that_has_moved_leaves_room_for_another(self):
         self.assertEqual(broken_by("overload", dict(taken=3, moved=1)), set())

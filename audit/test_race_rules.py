@@ -166,6 +166,25 @@ def night_cases():
     ]
 
 
+def undated_cases():
+    def dated(removal):
+        return removal[0], removal[1], dict(removal[2], dated_after_428=True)
+
+    rule, made, pinned = "only what is back gets 428", step("upload", 201, batch="b"), step("pin", 204)
+    deleted, batch_deleted, unpinned = step("delete", 204), step("delete_batch", 200, run=None, batch="b"), step("unpin", 204)
+    cases = [
+        (rule, [made, batch_deleted, made], deleted, dated(deleted)),
+        (rule, [made, unpinned, pinned, deleted, made], unpinned, dated(unpinned)),
+        (rule, [made, deleted, step("upload", 0)], dated(deleted), None),
+        (rule, [], step("delete_suite", 204, suite="e"), dated(step("delete_suite", 204, suite="e"))),
+    ]
+    for there, removed, back in ([made], deleted, made), ([made], batch_deleted, made), ([made, pinned], unpinned, pinned):
+        unanswered = step(removed[0], 0, **removed[2])
+        cases += [(rule, there + since, removed, dated(removed)) for since in ([], [removed], [unanswered], [removed, back, dated(removed)])]
+        cases += [(rule, there + [first, back], dated(removed), None) for first in (removed, unanswered)]
+    return cases
+
+
 def operator_cases():
     def drains(*nodes, may_go=False):
         return step("drains", 200, reply={"nodes": dict.fromkeys(nodes, 0), "may_go": may_go})
@@ -196,7 +215,7 @@ class RulesTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.facts = {"s0": sample(0), "s1": sample(1), "causal_cycle": {"reports": {"quick": {"rejected": [{"code": "causal_cycle"}]}}}}
-        cls.cases = cases(cls.facts) + night_cases() + operator_cases()
+        cls.cases = cases(cls.facts) + night_cases() + undated_cases() + operator_cases()
 
     def broken(self, before, last):
         steps = itertools.chain(before, last if isinstance(last, list) else [last])
