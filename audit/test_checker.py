@@ -431,6 +431,9 @@ class CheckerTest(unittest.TestCase):
     def test_a_name_that_may_be_in_use_again_may_get_428(self):
         self.assertEqual(broken_by("submitted", dict(op="delete", run="n", status=204, dated_after_428=True)), set())
 
+    def test_an_upload_may_be_on_record_without_its_run(self):
+        self.assertEqual(broken_by("attack", dict(op="team_upload", status=201)), set())
+
     def test_a_job_that_has_moved_leaves_room_for_another(self):
         self.assertEqual(broken_by("overload", dict(taken=3, moved=1)), set())
 

@@ -20,7 +20,7 @@ def _brought_by(call: Entry) -> Iterator[Thing]:
     uploads = call["op"].endswith("upload")
     if call.get("batch") and (uploads or call["op"] == "check_batch"):
         yield "batch", call["batch"]
-    if (uploads or call["op"] == "pin") and call["status"] not in REFUSED:
+    if "run" in call and (uploads or call["op"] == "pin") and call["status"] not in REFUSED:
         yield "run" if uploads else "pin", call["run"]
 
 
