@@ -16,7 +16,7 @@ A loss erased where the logs had been. The sweeper of disks guessed that from th
 
 The catalog remembers the place (`LostLogs`). A sweep that finds a sound copy gives the runs their logs back (`RecoverFile`), and repair copies it. Any other file in that folder stays for as long as the lost run does.
 
-Runs that were lost under 3.0, or in mid-upgrade, have no such row. A file in their own folder is kept, but does not come back by itself, and a pack still expires.
+Runs that were lost under 3.0, or in mid-upgrade, have no such row. They are [found by their hashes](run-lost-under-3.0-stays-lost.md).
 
 ## Test
 

@@ -115,6 +115,7 @@ class OrdersTest {
             "history",
             "node",
             "removal",
+            "lost-survey",
             "stray-members",
             "suite",
             "suite-bytes",

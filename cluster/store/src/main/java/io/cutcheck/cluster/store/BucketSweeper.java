@@ -42,6 +42,7 @@ final class BucketSweeper {
   private final Repacker packs;
   private final Clock clock;
   private final RunsOfFiles runs;
+  private final PackSearch search;
   private volatile Map<FileName, Long> missingSinceNanos = Map.of();
   private volatile int runsSetAside;
 
@@ -59,6 +60,7 @@ final class BucketSweeper {
     this.files = files;
     this.clock = clock;
     runs = new RunsOfFiles(catalog);
+    search = new PackSearch(catalog, (file, reader) -> files.bucket().get(file.toString(), reader));
   }
 
   /** The runs that lacked a file in the last sweep. */
@@ -201,6 +203,11 @@ final class BucketSweeper {
       fenced.stream()
           .limit(Math.max(0, MOST_REPORTED - strayRuns.size()))
           .forEach(file -> strayRuns.add(file.run()));
+      if (strays.spare() == null) {
+        unnamed.clear(); // A leader of 3.0 would let the logs of lost runs expire.
+        return;
+      }
+      search.through(fenced);
       // Those of versions before 3.0 stay for good: no history tells if they were acknowledged.
       List<FileRow> dated =
           fenced.stream()

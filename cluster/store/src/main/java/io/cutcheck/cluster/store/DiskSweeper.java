@@ -41,6 +41,7 @@ final class DiskSweeper {
   private final SpareCopies spares;
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
+  private final PackSearch search;
 
   /** Copies of lost files that need not be read again while they lie aside. */
   private final Set<FileName> unsound = new HashSet<>();
@@ -58,6 +59,7 @@ final class DiskSweeper {
     this.spares = spares;
     this.disk = spares.holders().disk();
     this.tasks = tasks;
+    search = new PackSearch(catalog, disk.setAside()::read);
   }
 
   /** A large disk is swept less often, so the catalog's load is about the same at any size. */
@@ -146,6 +148,7 @@ final class DiskSweeper {
           unknown.remove(FileName.parse(row.name()));
         }
       }
+      search.through(unknown);
       for (FileName file : unknown) {
         boolean waits =
             disk.uncheckedPart(file).isPresent()

@@ -78,8 +78,7 @@ public final class ForgottenFiles {
     try {
       return Optional.of(copy(store.resolve(file.toString())));
     } catch (NoSuchFileException moved) {
-      List<SetAsideFolder.Aside> aside = new SetAsideFolder(store).of(file);
-      return aside.isEmpty() ? Optional.empty() : Optional.of(copy(aside.getFirst().path()));
+      return new SetAsideFolder(store).read(file, in -> scratch.upload(in, Long.MAX_VALUE));
     }
   }
 

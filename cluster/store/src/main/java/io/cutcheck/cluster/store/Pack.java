@@ -29,8 +29,7 @@ import java.util.stream.Collectors;
  * and repairs. The catalog has each part's offset, length and hash.
  */
 public final class Pack {
-  /** What is larger has a file of its own, whose cost is then small beside that of its bytes. */
-  public static final int MOST_BYTES_A_PART = 1 << 20;
+  public static final int MOST_BYTES_A_PART = StoredFile.MOST_BYTES_A_PART;
 
   /** A pack is full with so many parts or bytes. It is written again whenever a part goes. */
   public static final int MOST_PARTS = 128;

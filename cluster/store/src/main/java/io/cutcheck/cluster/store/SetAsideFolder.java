@@ -1,12 +1,17 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -65,6 +70,19 @@ final class SetAsideFolder {
 
   List<Aside> of(FileName file) throws IOException {
     return of(file.run()).stream().filter(aside -> aside.file().equals(file)).toList();
+  }
+
+  /** Empty if no copy is here. */
+  <T> Optional<T> read(FileName file, Bucket.ObjectReader<T> reader) throws IOException {
+    List<Aside> copies = of(file);
+    if (copies.isEmpty()) {
+      return Optional.empty();
+    }
+    try (InputStream in =
+        Files.newInputStream(
+            Collections.max(copies, Comparator.comparingLong(Aside::since)).path())) {
+      return Optional.of(reader.read(in));
+    }
   }
 
   void delete(Aside aside) throws IOException {

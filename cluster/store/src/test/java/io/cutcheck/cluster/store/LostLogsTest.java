@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.catalog.run.LostFiles;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Logs count as lost only while no copy of them is there. */
@@ -65,8 +67,8 @@ class LostLogsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void aDamagedCopyStaysForAsLongAsItsLostRun(Medium medium) {
+  @CsvSource({"DISKS, false", "BUCKET, false", "DISKS, true", "BUCKET, true"})
+  void aDamagedCopyStaysForAsLongAsItsLostRun(Medium medium, boolean byVersion3) {
     SimulatedStores.play(
         1,
         medium,
@@ -78,7 +80,11 @@ class LostLogsTest {
           stores.sleep(5);
           FileRow pack = run.logsFile();
           byte[] content = takeAway(stores, pack);
-          lose(stores, pack);
+          if (byVersion3) {
+            loseAsVersion3(stores, pack);
+          } else {
+            lose(stores, pack);
+          }
           content[0]++;
           putOneBack(stores, pack, content);
           Callable<List<String>> kept =
@@ -129,6 +135,59 @@ class LostLogsTest {
           assertThat(stores.catalog().execute(heldBack.getFirst())).isFalse();
           run.assertReadable();
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runsThatVersion3HasLostComeBackToo(Medium medium) {
+    SimulatedStores.play(
+        1,
+        medium,
+        4,
+        RETENTION,
+        (cluster, stores) -> {
+          List<RunClient> packed = RunClient.uploadPack(cluster, stores, "r", 5, file -> file);
+          List<RunClient> pinned = List.of(packed.get(1), packed.get(3), stores.upload("alone"));
+          for (RunClient run : pinned) {
+            run.pin();
+          }
+          stores.sleep(5);
+          var contents = new LinkedHashMap<FileRow, byte[]>();
+          for (FileRow file : stores.files()) {
+            contents.put(file, takeAway(stores, file));
+            loseAsVersion3(stores, file);
+          }
+          stores.sleep(100);
+          assertThat(packed.getFirst().row()).as("a neighbour").isEmpty();
+
+          for (var file : contents.entrySet()) {
+            putOneBack(stores, file.getKey(), file.getValue());
+          }
+          stores.sleep(300);
+
+          for (RunClient run : pinned) {
+            run.assertReadable();
+          }
+          PackTest.assertOnlyUsedBytesAreKept(stores);
+          stores.assertTidy(3);
+          assertThat(stores.catalog().inspect(Recount::problems)).isEmpty();
+        });
+  }
+
+  /** That left nothing but the run's own row. */
+  private static void loseAsVersion3(SimulatedStores stores, FileRow file) throws IOException {
+    stores
+        .catalog()
+        .commit(
+            tx -> {
+              LostFiles.lose(tx, file.name());
+              for (String table :
+                  List.of("lost-logs", "lost-folder", "lost-unplaced", "lost-survey")) {
+                Key all = Key.EMPTY.with(table);
+                tx.stream(all, all.end()).toList().forEach(row -> tx.write(row.key(), null));
+              }
+              return null;
+            });
   }
 
   private static void lose(SimulatedStores stores, FileRow file) throws IOException {

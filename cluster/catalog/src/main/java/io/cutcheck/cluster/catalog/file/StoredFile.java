@@ -14,6 +14,9 @@ public record StoredFile(String name, Blob blob, List<String> replicas, long sta
   /** Begins the name of the folder of a file that several runs share. */
   public static final String PACK = "pack-";
 
+  /** What is larger has a file of its own, whose cost is then small beside that of its bytes. */
+  public static final int MOST_BYTES_A_PART = 1 << 20;
+
   public StoredFile {
     replicas = List.copyOf(replicas);
   }

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
 import io.cutcheck.cluster.catalog.run.RunExpiry;
+import io.cutcheck.cluster.catalog.run.UnplacedLogs;
 import java.time.Duration;
 import java.util.List;
 
@@ -37,6 +38,8 @@ public final class WorkOff {
               (tx, fault) -> OrphanedJobs.retry(tx, FailedRows.forget(tx, fault))),
           new Chore(
               "stray members", StrayMembers::due, 1, (tx, _) -> StrayMembers.step(tx, Orders.STEP)),
+          new Chore(
+              "lost runs", UnplacedLogs::due, 1, (tx, _) -> UnplacedLogs.step(tx, Orders.STEP)),
           new Chore(
               "jobs without an owner",
               OrphanedJobs::due,

@@ -35,7 +35,7 @@ public final class LostFiles {
 
   /** Nobody can finish its checks, so what is open has failed. */
   private static void loseLogs(Transaction tx, RunRow old, FileRow file) {
-    LostLogs.note(tx, old, file);
+    LostLogs.note(tx, new LostLogs.Place(old.name(), old.id(), old.logs(), file.blob()));
     RunRow run = RunTable.put(tx, old, old.withLogs(null, old.facts()));
     for (CheckRow check : CheckTable.of(tx, run.id()).filter(CheckRow::hasJob).toList()) {
       CheckTable.put(tx, run, check.with(check.results().failed()).with((JobClaim) null));

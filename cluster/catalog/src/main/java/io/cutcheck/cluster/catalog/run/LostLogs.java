@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
-import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Blob;
@@ -15,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Where the logs of the lost runs lay, so that a copy which turns up is known for theirs. Runs that
- * were lost before {@link FormatLevel#SECOND} have no rows here.
+ * were lost before {@link FormatLevel#SECOND} begin as {@link UnplacedLogs}.
  */
 public final class LostLogs {
   /** A lost run's part of a file, and the hash and size of that file. */
@@ -38,6 +37,7 @@ public final class LostLogs {
     public Boolean read(Rows rows) {
       String folder = StoredFile.folderOf(file);
       return PLACES.hasAny(rows, folder)
+          || folder.startsWith(StoredFile.PACK) && UnplacedLogs.mayBeInAnyPack(rows)
           || RunTable.RUNS.get(rows, folder).filter(RunRow::isLost).isPresent();
     }
   }
@@ -48,20 +48,27 @@ public final class LostLogs {
   }
 
   static Stream<Place> in(Rows rows, String file) {
-    return PLACES
-        .values(rows, StoredFile.folderOf(file))
-        .filter(place -> place.slice().file().equals(file));
+    return Stream.concat(
+        PLACES
+            .values(rows, StoredFile.folderOf(file))
+            .filter(place -> place.slice().file().equals(file)),
+        UnplacedLogs.asAWhole(rows, file).stream());
   }
 
-  static void note(Transaction tx, RunRow run, FileRow file) {
+  static boolean isPlaced(Rows rows, RunRow run) {
+    return FOLDERS.has(rows, run.id());
+  }
+
+  static void note(Transaction tx, Place place) {
     if (HistoryTable.hasReached(tx, FormatLevel.SECOND)) {
-      String folder = StoredFile.folderOf(file.name());
-      PLACES.put(tx, new Place(run.name(), run.id(), run.logs(), file.blob()), folder, run.id());
-      FOLDERS.put(tx, folder, run.id());
+      String folder = StoredFile.folderOf(place.slice.file());
+      PLACES.put(tx, place, folder, place.runId);
+      FOLDERS.put(tx, folder, place.runId);
     }
   }
 
   static void forget(Transaction tx, RunRow run) {
+    UnplacedLogs.forget(tx, run);
     if (FOLDERS.get(tx, run.id()).orElse(null) instanceof String folder) {
       PLACES.delete(tx, folder, run.id());
       FOLDERS.delete(tx, run.id());

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.catalog.run;
+
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.FormatLevel;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The runs that were lost before {@link FormatLevel#SECOND}, when nothing noted where their logs
+ * had been. Only the hash and length of those are left. A migration goes through the runs once to
+ * list them.
+ */
+public final class UnplacedLogs {
+  private static final int PAGE = 2000;
+
+  private record Entry(String run, long runId, Blob logs) {}
+
+  /**
+   * How far the migration has come.
+   *
+   * @param after a run's name; null at first
+   */
+  private record Cursor(String after, boolean done) {}
+
+  /** By the logs' length and hash, and the run's id. */
+  private static final Table<Entry> ENTRIES = new Table<>("lost-unplaced", Entry.class);
+
+  private static final Table<Cursor> CURSOR = new Table<>("lost-survey", Cursor.class);
+
+  /** A page of those that are small enough for a pack, after one or else from the first. */
+  public record Packable(Blob after) implements Query<List<Blob>> {
+    @Override
+    public List<Blob> read(Rows rows) {
+      return cursor(rows).done ? packable(rows, after).limit(PAGE).toList() : List.of();
+    }
+  }
+
+  /** Gives {@link LostLogs} their places in a pack that has turned up. */
+  public record Locate(Blob file, List<FileSlice> slices) implements Command<Void> {
+    @Override
+    public Void apply(Transaction tx) {
+      for (FileSlice slice : slices) {
+        for (Entry entry : ENTRIES.values(tx, slice.blob().bytes(), slice.blob().hash()).toList()) {
+          RunRow run = RunTable.find(tx, entry.run, entry.runId).orElseThrow();
+          forget(tx, run);
+          LostLogs.note(tx, new LostLogs.Place(run.name(), run.id(), slice, file));
+        }
+      }
+      return null;
+    }
+  }
+
+  private UnplacedLogs() {}
+
+  /** The cursor's key, while there is more to do and no 3.0 node can lose further runs. */
+  public static Stream<Key> due(Rows rows) {
+    boolean isDue = !cursor(rows).done && HistoryTable.hasReached(rows, FormatLevel.SECOND);
+    return isDue ? Stream.of(CURSOR.key()) : Stream.empty();
+  }
+
+  /** Goes through so many runs. */
+  public static void step(Transaction tx, int most) {
+    List<RunRow> runs =
+        RunTable.RUNS.after(tx, cursor(tx).after).limit(most).map(Table.Entry::value).toList();
+    for (RunRow run : runs) {
+      if (run.isLost() && !LostLogs.isPlaced(tx, run)) {
+        ENTRIES.put(tx, new Entry(run.name(), run.id(), run.facts().tar()), keyOf(run));
+      }
+    }
+    CURSOR.put(
+        tx, runs.size() < most ? new Cursor(null, true) : new Cursor(runs.getLast().name(), false));
+  }
+
+  static boolean mayBeInAnyPack(Rows rows) {
+    return !cursor(rows).done || packable(rows, null).findAny().isPresent();
+  }
+
+  /** The place of the run in whose folder the file lies, if it has the hash of that run's logs. */
+  static Optional<LostLogs.Place> asAWhole(Rows rows, String file) {
+    return RunTable.RUNS
+        .get(rows, StoredFile.folderOf(file))
+        .filter(run -> ENTRIES.has(rows, keyOf(run)))
+        .filter(run -> file.startsWith(run.facts().tar().hash(), file.lastIndexOf('/') + 1))
+        .map(
+            run ->
+                new LostLogs.Place(
+                    run.name(),
+                    run.id(),
+                    new FileSlice(file, 0, run.facts().tar()),
+                    run.facts().tar()));
+  }
+
+  static void forget(Transaction tx, RunRow run) {
+    if (ENTRIES.has(tx, keyOf(run))) {
+      ENTRIES.delete(tx, keyOf(run));
+    }
+  }
+
+  private static Object[] keyOf(RunRow run) {
+    return new Object[] {run.facts().tar().bytes(), run.facts().tar().hash(), run.id()};
+  }
+
+  private static Stream<Blob> packable(Rows rows, Blob after) {
+    Key from = after == null ? ENTRIES.key() : ENTRIES.key(after.bytes(), after.hash()).end();
+    return ENTRIES
+        .between(rows, from, ENTRIES.key(StoredFile.MOST_BYTES_A_PART).end())
+        .map(row -> row.value().logs);
+  }
+
+  private static Cursor cursor(Rows rows) {
+    return CURSOR.get(rows).orElse(new Cursor(null, false));
+  }
+}
