@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -41,8 +42,9 @@ public final class ForgottenRuns {
    * @param run null if it is free
    * @param deletedAt the block that last deleted it, or zero
    * @param earliest the oldest position that a call may have
+   * @param takenAt see {@link FormerClusters}
    */
-  record Slot(RunRow run, long deletedAt, long earliest) {}
+  record Slot(RunRow run, long deletedAt, long earliest, long takenAt) {}
 
   record ReadSlot(String run) implements Query<Slot> {
     @Override
@@ -50,7 +52,8 @@ public final class ForgottenRuns {
       return new Slot(
           RunTable.RUNS.get(rows, run).orElse(null),
           Absences.at(rows, RunTable.RUNS.key(run)),
-          Absences.horizon(rows));
+          Absences.horizon(rows),
+          FormerClusters.read(rows).takenAt());
     }
   }
 
@@ -149,12 +152,12 @@ public final class ForgottenRuns {
     }
   }
 
-  /** False if other logs have the name. */
+  /** False if other logs have the name, or nothing tells whether its deletion came after these. */
   private boolean isSettledAs(String run, long stamp, ReceivedUpload tar)
       throws IOException, InterruptedException {
     Slot slot = catalog.readRecent(new ReadSlot(run));
     Call call = Call.at(Math.max(stamp, slot.earliest));
-    if (call.isBefore(slot.deletedAt)) {
+    if (call.isBefore(slot.deletedAt) && slot.deletedAt > slot.takenAt) {
       return true;
     }
     if (slot.run instanceof RunRow known) {
@@ -164,11 +167,22 @@ public final class ForgottenRuns {
         return same;
       }
     }
+    if (call.isBefore(slot.deletedAt)) {
+      if (!run.equals(RunTable.restoredName(tar.blob()))) {
+        return false;
+      }
+      call = Call.at(slot.takenAt);
+    }
     var request =
-        new UploadRequest(call, run, null, null, Map.of(), tasks.random().nextLong(), null);
+        new UploadRequest(call, run, null, null, Map.of(), tasks.random().nextLong(), null, true);
     var upload = new ArrivedUpload(request, slot.run, tar);
     PackReceipt packed = intake.pack(List.of(upload)).getFirst();
-    return intake.finish(upload, packed, () -> false).kind() != UploadReceipt.Kind.CONFLICT;
+    UploadReceipt receipt = intake.finish(upload, packed, () -> false);
+    if (receipt.isTooLarge()) {
+      LOG.warn(
+          "{} is not back. Raise a node's limits, and restart this one before the doubt ends", run);
+    }
+    return receipt.kind() != UploadReceipt.Kind.CONFLICT;
   }
 
   private boolean hasLogs(RunRow run) {

@@ -63,7 +63,8 @@ public record UploadPipeline(
     try (ValidatedRun valid =
             tar.<ValidatedRun, RejectedRun, InterruptedException>read(
                 file ->
-                    validator.validate(TraceLoader.logs(upload.run(), file), estimate, queued));
+                    validator.validate(
+                        upload.reading(TraceLoader.logs(upload.run(), file)), estimate, queued));
         Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
       long validatedAt = stages.now();
@@ -102,7 +103,7 @@ public record UploadPipeline(
                   file ->
                       contentIfSame(
                           upload,
-                          TraceLoader.logs(upload.run(), file),
+                          upload.reading(TraceLoader.logs(upload.run(), file)),
                           tar.blob(),
                           stored.blob(),
                           run))

@@ -250,7 +250,8 @@ public final class UploadRouter {
 
   private long estimate(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException {
-    return received.read(file -> pipeline.validator().estimate(RunSource.of(upload.run(), file)));
+    return received.read(
+        file -> pipeline.validator().estimate(upload.reading(RunSource.of(upload.run(), file))));
   }
 
   /** Takes an upload from a busier peer. It is not passed on again. */

@@ -12,9 +12,11 @@ import java.util.stream.Stream;
  *
  * @param ids their nodes stop this cluster no more
  * @param storeIds disks with these marks are now this cluster's
+ * @param takenAt the position at which the last was added, or zero. The stamps of their files say
+ *     nothing about what came before that
  */
-public record FormerClusters(List<Long> ids, List<String> storeIds) {
-  private static final FormerClusters NONE = new FormerClusters(List.of(), List.of());
+public record FormerClusters(List<Long> ids, List<String> storeIds, long takenAt) {
+  private static final FormerClusters NONE = new FormerClusters(List.of(), List.of(), 0);
   private static final Table<FormerClusters> TABLE =
       new Table<>("former-clusters", FormerClusters.class);
 
@@ -24,7 +26,11 @@ public record FormerClusters(List<Long> ids, List<String> storeIds) {
 
   public static void add(Transaction tx, Collection<Long> ids, Collection<String> storeIds) {
     FormerClusters old = read(tx);
-    TABLE.put(tx, new FormerClusters(union(old.ids, ids), union(old.storeIds, storeIds)));
+    if (!old.ids.containsAll(ids) || !old.storeIds.containsAll(storeIds)) {
+      TABLE.put(
+          tx,
+          new FormerClusters(union(old.ids, ids), union(old.storeIds, storeIds), tx.position()));
+    }
   }
 
   private static <T> List<T> union(Collection<T> some, Collection<T> more) {
