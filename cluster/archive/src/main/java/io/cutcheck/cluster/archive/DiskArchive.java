@@ -298,6 +298,23 @@ public final class DiskArchive implements LogArchive {
         : found.withDoubt("later calls would be on one disk, where the holders were " + listed);
   }
 
+  @Override
+  public Map<String, LogBlock> newestOn(List<String> nodes, long cluster)
+      throws InterruptedException {
+    var newest = new TreeMap<String, LogBlock>();
+    holders
+        .poll(holders.peers().live(nodes), disk -> newestOn(disk, cluster))
+        .all()
+        .forEach((node, blocks) -> blocks.forEach(block -> newest.put(node.id(), block)));
+    return newest;
+  }
+
+  private static List<LogBlock> newestOn(Holder disk, long cluster) throws IOException {
+    return disk.inventory().newestOf(cluster).orElse(null) instanceof BlockId last
+        ? disk.read(last.position(), last, true)
+        : List.of();
+  }
+
   /** A chain that has grown meanwhile takes this block's slot, so holders refuse it. */
   @Override
   public LogBlock restart(LongestChain chain, Snapshot base, int level, byte[] payload) {

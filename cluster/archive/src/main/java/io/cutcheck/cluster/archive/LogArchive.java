@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -127,6 +128,12 @@ public interface LogArchive {
    * @throws Diverged if somebody is still writing to the bucket
    */
   LongestChain survey(OptionalLong cluster) throws IOException, InterruptedException;
+
+  /** The cluster's newest block on the disk of each of those nodes that has one and answers. */
+  default Map<String, LogBlock> newestOn(List<String> nodes, long cluster)
+      throws InterruptedException {
+    return Map.of();
+  }
 
   /**
    * Makes the block with which a rebuild overwrites the head. In a bucket, no block of an earlier

@@ -8,20 +8,26 @@ import io.cutcheck.cluster.archive.LongestChain;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What is left of a catalog, and every reason to fear that it lacks an acknowledged call. */
 final class RebuildSource {
+  private static final Logger LOG = LoggerFactory.getLogger(RebuildSource.class);
   private static final long JUMP = 1L << 30;
   private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
@@ -37,6 +43,7 @@ final class RebuildSource {
   private final LongestChain chain;
   private final Map<String, LogCall.Sightings> sightings;
   private final List<String> doubts;
+  private final Map<BlockId, Sighting> restoreByBase = new HashMap<>();
 
   /** The last forced rebuild in the archive, or null. Known after {@link #replay}. */
   private Sighting archivedRestore;
@@ -186,7 +193,8 @@ final class RebuildSource {
 
   /**
    * Of two forced rebuilds that knew nothing of each other, the abandoned one may have the higher
-   * positions. So these rows may not replace a keeper's, or an archive, of another such rebuild.
+   * positions. So these rows may not replace a keeper's, or any node's archive, of another such
+   * rebuild.
    *
    * @param origin what to call the rows if no node has them
    */
@@ -198,10 +206,11 @@ final class RebuildSource {
       return;
     }
     var forced = context.ask(List.copyOf(sightings.keySet()), LogCall.FORCED, context.keeper());
+    Map<String, Sighting> held = restoresHeldBefore(own, rows);
     var others = new ArrayList<String>();
     var these = new ArrayList<String>();
     for (String node : sightings.keySet()) {
-      if (rows.view(view -> view.hasSkipped(forced.get(node)))) {
+      if (rows.view(view -> view.hasSkipped(forced.get(node)) || view.hasSkipped(held.get(node)))) {
         others.add(node);
       } else if (sightings.get(node).hasReached(own)) {
         these.add(node);
@@ -213,6 +222,44 @@ final class RebuildSource {
               .formatted(
                   others.isEmpty() ? "the archive" : others, these.isEmpty() ? origin : these));
     }
+  }
+
+  /** The last forced rebuild in each archive that has ended off the history of these rows. */
+  private Map<String, Sighting> restoresHeldBefore(Sighting own, DraftRows rows)
+      throws IOException, InterruptedException {
+    List<String> behind =
+        sightings.keySet().stream().filter(node -> !sightings.get(node).hasReached(own)).toList();
+    var held = new HashMap<String, Sighting>();
+    for (var disk : context.archive().newestOn(behind, own.cluster()).entrySet()) {
+      LogBlock last = disk.getValue();
+      if (last.position() < own.position() && rows.view(CatalogView::forced) != null) {
+        if (!restoreByBase.containsKey(last.base())) {
+          restoreByBase.put(last.base(), restoreOf(last));
+        }
+        held.put(disk.getKey(), restoreByBase.get(last.base()));
+      }
+    }
+    return held;
+  }
+
+  /**
+   * A position in the last forced rebuild before the block, or null. Each begins with a snapshot
+   * that has the doubt. What has lost its snapshots can't be gone on from.
+   */
+  private Sighting restoreOf(LogBlock last) throws InterruptedException {
+    for (Snapshot snapshot : last.snapshots()) {
+      try (var rows = new DraftRows(context.replica(), snapshot.at())) {
+        context.archive().read(snapshot, rows::load);
+        return rows.view(
+            view ->
+                new Doubt.OpenSince().read(view.rows()) > HistoryTable.forcedAt(view.rows())
+                    ? view.sighting()
+                    : view.forced());
+      } catch (IOException e) {
+        LOG.warn("can't tell which restore {} is of: {}", snapshot, e.getMessage());
+      }
+    }
+    return null;
   }
 
   private void doubtStores(DraftRows rows) throws IOException, InterruptedException {
