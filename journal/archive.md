@@ -75,5 +75,5 @@ hand, and four in its callers, were tried. Trimming to the newer snapshot got pa
 
 - The archive can't see the loss of its own last blocks from every copy. The head and the nodes' sightings do.
 - A holder whose last block is damaged looks like one with a torn tail, and so like an old disk. It counts as an answer, or no cluster would start after a power cut.
-- If a bucket ignores the condition, the head goes back by exactly the block under way, and that block's put lands after its slot was taken again, the chain breaks there. New snapshots mend it; a rebuild before that needs `--force`.
+- If a bucket ignores the condition, the head goes back by exactly the block under way, and that block's put lands after its slot was taken again, a [spare copy](bugs/late-put-breaks-the-buckets-chain.md) bridges that slot.
 - A bucket's gets are believed. One that denies two objects in a row can make a rebuild doubt or miss a generation.

@@ -147,7 +147,9 @@ public final class BucketArchive implements LogArchive {
                 .filter(slot -> slot.generation() <= generation)
                 .filter(slot -> slot.position() <= base.position())
                 .isPresent());
-    deleteAll(BucketKeys.rows(base.cluster()), key -> BucketKeys.isRowsBefore(key, base));
+    for (String prefix : List.of(BucketKeys.rows(base.cluster()), BucketKeys.SPARES)) {
+      deleteAll(prefix, key -> BucketKeys.isBefore(prefix, key, base));
+    }
     trimmedTo = base;
   }
 

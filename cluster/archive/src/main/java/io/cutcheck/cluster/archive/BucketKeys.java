@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
  * snapshots/G/N                  the generation's Nth pointer
  * log/G/POSITION                 a block
  * rows/CLUSTER/POSITION-SHA256   a snapshot
+ * spares/POSITION-SHA256         a second copy of a block whose slot a late put may take
  * </pre>
  *
  * The first two count from 1 and are never deleted, so gets alone find the newest. Numbers are
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
 final class BucketKeys {
 
   static final String LOG = "log/";
+  static final String SPARES = "spares/";
 
   /** Where the store keeps the runs' files, beside the archive. */
   static final String RUNS = "runs/";
@@ -66,13 +68,19 @@ final class BucketKeys {
   }
 
   static String rows(Snapshot snapshot) {
-    return rows(snapshot.at().cluster())
-        + String.format(Locale.ROOT, "%018d-%s", snapshot.at().position(), snapshot.file().hash());
+    return rows(snapshot.at().cluster()) + byHash(snapshot.at(), snapshot.file().hash());
   }
 
-  /** Whether the key is that of an earlier snapshot of the same cluster. */
-  static boolean isRowsBefore(String key, BlockId id) {
-    String prefix = rows(id.cluster());
+  static String spare(BlockId block) {
+    return SPARES + byHash(block, block.hash());
+  }
+
+  private static String byHash(BlockId at, String hash) {
+    return String.format(Locale.ROOT, "%018d-%s", at.position(), hash);
+  }
+
+  /** Whether the key is that of an earlier snapshot or spare, under this prefix. */
+  static boolean isBefore(String prefix, String key, BlockId id) {
     Matcher parts = ROWS.matcher(key.startsWith(prefix) ? key.substring(prefix.length()) : "");
     return parts.matches() && Long.parseLong(parts.group(1)) < id.position();
   }

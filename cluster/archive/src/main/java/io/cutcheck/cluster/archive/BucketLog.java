@@ -74,8 +74,15 @@ record BucketLog(Bucket bucket, BackgroundTasks tasks) {
           ahead.start(() -> block(generation, position));
         }
         Optional<LogBlock> next = ahead.take();
-        if (next.isEmpty() || !next.get().previous().equals(reached)) {
+        if (next.isEmpty()) {
           break;
+        }
+        if (!next.get().previous().equals(reached)) {
+          Optional<LogBlock> displaced = displacedBy(last, next.get().previous());
+          if (displaced.isEmpty()) {
+            break;
+          }
+          last = displaced.get();
         }
         if (last != null) {
           visitor.visit(last);
@@ -84,5 +91,15 @@ record BucketLog(Bucket bucket, BackgroundTasks tasks) {
       }
     }
     return Optional.ofNullable(last);
+  }
+
+  /** The spare copy of the block whose slot a late put has given to another, which may be null. */
+  private Optional<LogBlock> displacedBy(LogBlock other, BlockId wanted) throws IOException {
+    return other == null
+        ? Optional.empty()
+        : bytes(BucketKeys.spare(wanted))
+            .flatMap(LogBlock::ifSound)
+            .filter(
+                block -> block.id().equals(wanted) && block.previous().equals(other.previous()));
   }
 }

@@ -28,6 +28,9 @@ final class BucketWriter {
   /** The block that this node has just confirmed; none once an attempt has failed. */
   private volatile LogBlock confirmed;
 
+  /** The head may have gone back to this block, with a put for the next slot still on its way. */
+  private volatile BlockId doubted;
+
   private volatile Long failedAtNanos;
 
   BucketWriter(BucketLog log) {
@@ -73,6 +76,9 @@ final class BucketWriter {
   }
 
   private void putNext(LogBlock block, Generation generation) throws IOException {
+    if (block.previous().equals(doubted)) {
+      putSpare(block);
+    }
     if (!bucket.putIfAbsent(keyOf(block, generation), block.encoded())) {
       putUnlessThere(block, generation);
     }
@@ -97,11 +103,19 @@ final class BucketWriter {
     String key = keyOf(block, generation);
     Optional<byte[]> there = log.bytes(key);
     if (there.isEmpty()) {
+      putSpare(block);
       if (!bucket.putIfAbsent(key, block.encoded()) && !isSame(block, log.bytes(key))) {
         throw new Unavailable(where(key) + " was refused, but does not hold " + block);
       }
     } else if (!isSame(block, there)) {
       bucket.put(key, block.encoded());
+    }
+  }
+
+  /** Where the condition is ignored, such a put takes the slot. */
+  private void putSpare(LogBlock block) throws IOException {
+    if (!block.isFirst()) {
+      bucket.putIfAbsent(BucketKeys.spare(block.id()), block.encoded());
     }
   }
 
@@ -117,6 +131,7 @@ final class BucketWriter {
   /** The pointers are read last, since a block may be missing only because it was trimmed. */
   void requireNothingAfter(LogBlock head) throws IOException, InterruptedException {
     Generation generation = generationOf(head);
+    doubted = head.id();
     Optional<byte[]> slot = log.bytes(keyOf(head, generation));
     String next = BucketKeys.block(generation.number(), head.position() + 1);
     Optional<byte[]> following = log.bytes(next);

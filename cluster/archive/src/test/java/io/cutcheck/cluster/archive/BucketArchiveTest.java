@@ -333,6 +333,37 @@ class BucketArchiveTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLatePutFromBeforeTheHeadWentBackBreaksNoChain(boolean honours) {
+    withLeader(
+        honours,
+        old -> {
+          var late = new ArrayList<Runnable>();
+          ScriptedLeader cutShort =
+              old.fork(
+                  open(
+                      (verb, key, effect) -> {
+                        if ("PUT".equals(verb) && key.startsWith("log/")) {
+                          late.add(effect);
+                          throw new Unavailable("timed out");
+                        }
+                      }));
+          assertThatThrownBy(() -> cutShort.write(1)).hasMessage("timed out");
+          ScriptedLeader next = cutShort.fork(open());
+          requireNothingAfter(next);
+          next.archive.confirm(next.head);
+          next.write(3);
+
+          late.forEach(Runnable::run);
+
+          assertFinds(next);
+          List<String> spares = keys("spares/");
+          next.snapshot().snapshot();
+          assertThat(keys("spares/")).doesNotContainAnyElementsOf(spares);
+        });
+  }
+
   private void withLeader(boolean honours, Story story) {
     play(
         0,
