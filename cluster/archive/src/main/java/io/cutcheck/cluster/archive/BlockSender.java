@@ -94,6 +94,7 @@ final class BlockSender {
     void run() throws IOException, InterruptedException {
       holders.all().stream().filter(node -> listed.contains(node.id())).forEach(this::send);
       choice.wanted(listed).forEach(this::send);
+      choice.able(listed).forEach(this::send);
       while (sufficeIfListed(Stream.concat(synced.stream(), pending.stream()))) {
         if (sufficeIfListed(synced.stream())) {
           return;
@@ -166,6 +167,7 @@ final class BlockSender {
 
     /** Also runs after the attempt has ended. */
     private void hear(Answer<Receipt> answer) {
+      choice.noteRefusal(answer.node(), answer.isRefusal(holders.peers()));
       if (answer.failure() != null || answer.value().state() == Holder.State.STUCK) {
         choice.avoid(answer.node());
       } else if (contradicts(answer.value().newest(), block)) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Says which nodes should be holders, and when enough of them have a thing. */
 final class HolderChoice {
@@ -21,16 +22,21 @@ final class HolderChoice {
   private static final Duration AVOID_FOR = Duration.ofSeconds(30);
 
   private record Grounds(
-      List<Member> members, List<Member> workers, List<String> listed, Set<String> avoided) {}
+      List<Member> members,
+      List<Member> workers,
+      List<String> listed,
+      Set<String> avoided,
+      Set<String> unable) {}
 
-  private record Choice(Grounds grounds, List<Member> nodes) {}
+  private record Choice(Grounds grounds, List<Member> wanted, List<Member> able) {}
 
   private final Peers peers;
   private final HolderDirectory holders;
   private final Clock clock;
 
   private final Map<String, Long> failedAtNanos = new ConcurrentHashMap<>();
-  private volatile Choice last = new Choice(null, List.of());
+  private final Set<String> refused = ConcurrentHashMap.newKeySet();
+  private volatile Choice last = new Choice(null, List.of(), List.of());
 
   HolderChoice(HolderDirectory holders) {
     this.peers = holders.peers();
@@ -42,6 +48,15 @@ final class HolderChoice {
   /** The node has failed or held a block up. */
   void avoid(Member node) {
     failedAtNanos.put(node.id(), clock.nanoTime());
+  }
+
+  /** Whether the node's archive has refused the last block that it was sent. */
+  void noteRefusal(Member node, boolean refuses) {
+    if (refuses) {
+      refused.add(node.id());
+    } else {
+      refused.remove(node.id());
+    }
   }
 
   /**
@@ -63,13 +78,27 @@ final class HolderChoice {
 
   /** Up to three storing nodes, which share a machine or a zone only if there are too few. */
   List<Member> wanted(List<String> listed) {
+    return choice(listed).wanted;
+  }
+
+  /** The same, with others in the place of those that refuse, though that costs a zone. */
+  List<Member> able(List<String> listed) {
+    return choice(listed).able;
+  }
+
+  private Choice choice(List<String> listed) {
+    Set<String> avoided = avoided();
+    Set<String> unable = new HashSet<>(avoided);
+    unable.retainAll(refused);
     // Lists that have not changed are the same objects, so this compares nothing for each node.
-    var grounds = new Grounds(holders.all(), peers.workers(), listed, avoided());
+    var grounds = new Grounds(holders.all(), peers.workers(), listed, avoided, unable);
     Choice known = last;
     if (!grounds.equals(known.grounds())) {
-      last = known = new Choice(grounds, choose(listed));
+      List<Member> wanted = choose(listed, Set.of());
+      last =
+          known = new Choice(grounds, wanted, unable.isEmpty() ? wanted : choose(listed, unable));
     }
-    return known.nodes();
+    return known;
   }
 
   private Set<String> avoided() {
@@ -78,11 +107,14 @@ final class HolderChoice {
     return avoided;
   }
 
-  private List<Member> choose(List<String> listed) {
+  private List<Member> choose(List<String> listed, Set<String> unable) {
     Set<String> storing = storing();
     List<Member> ranking = ranking(listed);
     List<Member> fit = ranking.stream().filter(node -> storing.contains(node.id())).toList();
-    return spread(fit.isEmpty() ? ranking : fit, HOLDERS);
+    List<Member> all = fit.isEmpty() ? ranking : fit;
+    List<Member> able =
+        spread(all.stream().filter(node -> !unable.contains(node.id())).toList(), HOLDERS);
+    return Stream.concat(able.stream(), all.stream()).distinct().limit(HOLDERS).toList();
   }
 
   /** So many of the nodes, each as far as can be from those before it. */
@@ -102,7 +134,7 @@ final class HolderChoice {
    */
   List<String> next(List<String> listed, Predicate<Member> hasTakenABlock, boolean oneCopyWillDo) {
     var chosen = new ArrayList<String>();
-    wanted(listed).stream()
+    able(listed).stream()
         .filter(node -> listed.contains(node.id()) || hasTakenABlock.test(node))
         .forEach(node -> chosen.add(node.id()));
     int fewest = oneCopyWillDo ? 1 : 2;

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -28,11 +29,13 @@ final class HolderPoll<T> {
 
   /** It has a value or a failure. */
   record Answer<T>(Member node, T value, IOException failure) {
-    /** Whether the node has said that it can't, and was not merely out of reach. */
+    /** Whether the node's archive can't, and it was not merely busy or out of reach. */
     boolean isRefusal(Peers peers) {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
         if (cause instanceof Transport.ErrorReply) {
-          return true;
+          // 3.0 does not say which, and its full disk must not stop the cluster.
+          return node.formatLevel() == FormatLevel.FIRST
+              || String.valueOf(cause.getMessage()).startsWith(RemoteHolder.REFUSAL);
         }
       }
       return failure != null && peers.isSelf(node.id());

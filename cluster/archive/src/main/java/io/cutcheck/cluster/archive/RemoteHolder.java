@@ -18,6 +18,9 @@ import java.util.function.UnaryOperator;
 
 /** Another node's holder, and the endpoints by which this node is one to others. */
 record RemoteHolder(Peers peers, Member node) implements Holder {
+  /** Begins the error of a node whose archive has tried to store a thing. */
+  static final String REFUSAL = "its archive can't take that: ";
+
   private static final String PUT = "/peer/archive/put";
   private static final String INVENTORY = "/peer/archive/inventory";
   private static final String REACH = "/peer/archive/reach";
@@ -59,7 +62,12 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
 
   static List<PeerEndpoint> endpoints(Holder own, SnapshotShelf shelf) {
     return List.of(
-        PeerEndpoint.post(PUT, call -> own.put(call.json(Chunk.class, LARGE_BYTES).decode())),
+        PeerEndpoint.post(
+            PUT,
+            call -> {
+              List<LogBlock> blocks = call.json(Chunk.class, LARGE_BYTES).decode();
+              return storing(own, disk -> disk.put(blocks));
+            }),
         PeerEndpoint.get(INVENTORY, _ -> own.inventory()),
         PeerEndpoint.post(
             REACH,
@@ -74,7 +82,7 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
             PULL,
             call -> {
               PullRequest asked = call.json(PullRequest.class, SMALL_BYTES);
-              return own.pull(asked.snapshot(), asked.source());
+              return storing(own, disk -> disk.pull(asked.snapshot(), asked.source()));
             }),
         PeerEndpoint.post(
             TRIM,
@@ -84,6 +92,14 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
               return true;
             }),
         PeerEndpoint.get(SNAPSHOTS + "{hash}", call -> download(shelf, call.name("hash"))));
+  }
+
+  private static <T> T storing(Holder own, HolderPoll.Question<T> work) throws Unavailable {
+    try {
+      return work.ask(own);
+    } catch (IOException e) {
+      throw new Unavailable(REFUSAL + e.getMessage(), e);
+    }
   }
 
   private static PeerEndpoint.Download download(SnapshotShelf shelf, String hash)

@@ -1,16 +1,24 @@
 package io.cutcheck.cluster.archive;
 
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Simulated nodes, each with an archive on a disk that outlasts its process. */
 final class DiskNodes {
   final Map<String, String> zones = new TreeMap<>();
   final Map<String, TestDisk> disks = new TreeMap<>();
+
+  /** These answer with an error, before their archives hear of the call. */
+  final Set<String> busy = new TreeSet<>();
+
   private final Map<String, LogArchive> archives = new TreeMap<>();
   private final SimulatedCluster cluster;
 
@@ -31,10 +39,22 @@ final class DiskNodes {
     SimulatedNode node = cluster.start(id, zones.getOrDefault(id, ""), id.substring(0, 1));
     TestDisk disk = disks.computeIfAbsent(id, _ -> TestDisk.blank());
     LogArchive archive = DiskArchive.open(disk.folder(), node.peers(), node.tasks());
-    node.serve(archive.endpoints());
+    node.serve(archive.endpoints().stream().map(it -> unlessBusy(id, it)).toList());
     archives.put(id, archive);
     settle();
     return archive;
+  }
+
+  private PeerEndpoint unlessBusy(String id, PeerEndpoint endpoint) {
+    return new PeerEndpoint(
+        endpoint.method(),
+        endpoint.pattern(),
+        call -> {
+          if (busy.contains(id)) {
+            throw new Unavailable("this node is busy");
+          }
+          return endpoint.handler().handle(call);
+        });
   }
 
   LogArchive startWith(String id, TestDisk disk) throws IOException, InterruptedException {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Membership;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -203,6 +204,59 @@ class HoldersTest {
           nodes.disks.get(prefix + "d").free();
           nodes.heal(leader);
           assertThat(leader.head.home().holders()).contains(prefix + "d");
+        });
+  }
+
+  /** Each node is given as its zone and then its machine, such as {@code 1a}. */
+  private static DiskNodes inZones(SimulatedCluster cluster, String... places) throws Exception {
+    var nodes = new DiskNodes(cluster);
+    for (String place : places) {
+      nodes.zones.put(place.substring(1), place.substring(0, 1));
+      nodes.start(place.substring(1));
+    }
+    return nodes;
+  }
+
+  @Test
+  void aZonesOnlyNodeIsWaitedForIfItIsMerelyBusy() {
+    playMany(
+        2,
+        cluster -> {
+          DiskNodes nodes = inZones(cluster, "1a", "1b", "1c", "2d");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(2);
+          nodes.settle();
+          nodes.busy.add("d");
+          LogBlock block = leader.propose();
+
+          assertThatThrownBy(() -> leader.confirm(block)).isInstanceOf(Unavailable.class);
+
+          nodes.busy.clear();
+          leader.confirm(block);
+        });
+  }
+
+  @Test
+  void aFullHolderThatIsAloneInItsZoneIsReplacedUntilItHasRoom() {
+    playMany(
+        2,
+        cluster -> {
+          DiskNodes nodes = inZones(cluster, "1a", "1b", "2c", "3d");
+          var leader = new ScriptedLeader(nodes.archive("a")).write(2);
+          nodes.heal(leader);
+          nodes.disks.get("d").fill();
+
+          for (int tick = 0; tick < 20; tick++) {
+            leader.write(1);
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            if (tick > 2) {
+              assertThat(leader.head.home().holders()).containsExactly("a", "b", "c");
+              assertThat(leader.archive.isUnderReplicated(leader.head)).isTrue();
+            }
+          }
+
+          nodes.disks.get("d").free();
+          nodes.heal(leader);
+          assertThat(leader.head.home().holders()).containsExactly("a", "c", "d");
         });
   }
 
