@@ -34,7 +34,7 @@ public record WorkRoutes(
         .addTo(routes);
     new BulkUploadRoutes(lookup, store.scratch(), services.intake(), settings.limits())
         .addTo(routes);
-    new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
+    new CheckRoutes(durable, lookup, services.reports(), space).addTo(routes);
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);
     new BatchOrderRoutes(durable, lookup, clock).addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);

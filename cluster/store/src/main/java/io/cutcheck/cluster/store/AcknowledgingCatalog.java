@@ -8,8 +8,8 @@ import io.cutcheck.cluster.common.Unavailable;
 
 /**
  * The catalog for calls that are acknowledged to a client, and that nothing could bring back. A
- * machine that is left alone confirms blocks on its own disks, so that reads, checks and the drain
- * of the others go on. These calls must outlive that machine, as runs do.
+ * machine that is left alone confirms blocks on its own disks, so that reads and the drain of the
+ * others go on. These calls must outlive that machine, as runs do.
  */
 public record AcknowledgingCatalog(Catalog catalog, RunStore store) implements Catalog {
   @Override

@@ -88,6 +88,9 @@ final class ReplicaWriter {
   StoredFile save(String run, FileSlice logs, HashedFile file)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(logs.file());
+    if (terms.majority() > 1) {
+      KnownMachines.requireTwo("a verdict", view.terms(), peers.all(), view.drain().nodes());
+    }
     FileRow row = view.file();
     List<Member> near =
         peers.live(row == null ? List.of() : row.replicas()).stream()

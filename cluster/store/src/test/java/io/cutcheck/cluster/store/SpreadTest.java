@@ -271,6 +271,50 @@ class SpreadTest {
   }
 
   @Test
+  void noVerdictIsRecordedOnOneMachineUntilTheOthersAreDrained() {
+    play(
+        Place.MACHINE,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          SimulatedNode node = cluster.node("a0");
+          stores.sleep(2);
+          String[] others = {"b0", "b1", "c0", "c1"};
+          for (String id : others) {
+            cluster.node(id).kill();
+          }
+          stores.sleep(30);
+
+          assertThatThrownBy(() -> node.call(() -> run.publishOn(node, "a question")))
+              .hasMessageContaining("two machines");
+
+          stores.drain(others);
+          assertThat(node.call(() -> run.publishOn(node, "a question"))).isTrue();
+        });
+  }
+
+  @Test
+  void aRunThatOneZoneHasTakenAloneOutlivesThatZoneOnceAnotherHasBeenBack() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          stores.sleep(20);
+          RunClient run = stores.upload("run");
+          assertThat(places(run.logsFile().replicas())).containsExactly('a');
+
+          start(stores, Place.ZONE, "b0", FLAGS);
+          stores.sleep(10);
+          for (String id : List.of("a0", "a1", "a2")) {
+            cluster.node(id).kill();
+          }
+
+          run.assertReadable();
+        });
+  }
+
+  @Test
   void aDeadZoneThatWasDrainedHoldsUpNoPack() {
     play(
         Place.ZONE,
