@@ -22,4 +22,4 @@ The run's row keeps the counted memory too, and `Owners` goes by the larger.
 
 ## Cost
 
-A run that 3.0 stored has no such count, and is placed as before.
+A run that 3.0 stored has no such count, so its job must first be set aside once. Its row then notes that node's limit, and its jobs go to larger nodes, unless its trace is under a 64th of that limit (`aRunOfVersion3ThatKeepsFailingMovesToALargerNodeUnlessItIsTiny`, which failed before).

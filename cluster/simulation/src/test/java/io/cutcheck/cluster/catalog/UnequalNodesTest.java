@@ -18,6 +18,8 @@ import java.net.URI;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The run's replicas are too small for it, and only one other node is not. */
 class UnequalNodesTest {
@@ -76,6 +78,24 @@ class UnequalNodesTest {
       boolean isUp = client.catalog.inspect(rows -> NodeRow.isUp(rows, "large"));
       assertThat(claim().owner()).as("step %d", step).isEqualTo(isUp ? "large" : "");
     }
+    assertThat(client.problems()).isEmpty();
+  }
+
+  /** Its trace takes one byte, and 3.0 did not count what reading it takes. */
+  @ParameterizedTest
+  @CsvSource({"4, true", "1000, false"})
+  void aRunOfVersion3ThatKeepsFailingMovesToALargerNodeUnlessItIsTiny(long limit, boolean moves) {
+    Client.NODES.forEach(node -> announce(node, limit));
+    announce("large", 4 * limit);
+
+    client.run(
+        ChangeClaims.of(client.checks().getFirst(), claim().withAttempts(6, "out of memory")));
+    assertThat(claim().isSetAside()).isEqualTo(!moves);
+    assertThat("large".equals(claim().owner())).isEqualTo(moves);
+
+    client.run(new CancelCheck(client.now(), "r", "s"));
+    client.run(new AskCheck(client.now(), "r", "s"));
+    assertThat("large".equals(claim().owner())).as("its next job").isEqualTo(moves);
     assertThat(client.problems()).isEmpty();
   }
 

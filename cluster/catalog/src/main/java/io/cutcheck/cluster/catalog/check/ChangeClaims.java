@@ -2,6 +2,8 @@ package io.cutcheck.cluster.catalog.check;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -36,6 +38,15 @@ public record ChangeClaims(List<Change> changes) implements Command<List<CheckId
       return check != null && check.claim().equals(change.wanted);
     }
     RunRow run = RunTable.find(tx, id.run(), id.runId()).orElseThrow();
+    if (change.wanted.isSetAside()
+        && !change.seen.moved()
+        && NodeLimits.TABLE.get(tx, change.seen.owner()).orElse(null)
+            instanceof NodeLimits limits) {
+      RunFacts learnt = run.facts().havingFailedWithin(limits.memoryBytes());
+      if (!learnt.equals(run.facts())) {
+        run = RunTable.put(tx, run, run.withLogs(run.logs(), learnt));
+      }
+    }
     String owner = CheckTable.put(tx, run, check.with(change.wanted)).claim().owner();
     // An owner that is too small for the run loses the job as it tries to begin.
     return owner.equals(change.wanted.owner())

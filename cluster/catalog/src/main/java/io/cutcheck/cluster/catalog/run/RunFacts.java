@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.run;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutcheck.cluster.common.Blob;
 
 /**
@@ -8,9 +9,24 @@ import io.cutcheck.cluster.common.Blob;
  * @param tar as it was uploaded
  * @param memoryBytes the size of the trace once it is read
  * @param readingBytes what reading it has counted against a node's limit. Zero if 3.0 has read it
+ * @param exceededBytes in that case, the highest limit of a node on which its job was set aside
  */
 public record RunFacts(
-    Blob tar, int processes, int events, long memoryBytes, boolean sealed, long readingBytes) {
+    Blob tar,
+    int processes,
+    int events,
+    long memoryBytes,
+    boolean sealed,
+    long readingBytes,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long exceededBytes) {
+  /** A trace that is a smaller share of a node's limit is taken to fail for another reason. */
+  private static final int SUSPECT_SHARE = 64;
+
+  public RunFacts(
+      Blob tar, int processes, int events, long memoryBytes, boolean sealed, long readingBytes) {
+    this(tar, processes, events, memoryBytes, sealed, readingBytes, 0);
+  }
+
   /** Those of a run of which only the finished trace was measured. */
   public RunFacts(Blob tar, int processes, int events, long memoryBytes, boolean sealed) {
     this(tar, processes, events, memoryBytes, sealed, 0);
@@ -18,6 +34,13 @@ public record RunFacts(
 
   /** The least memory that a node must allow a run, to read and hold this one. */
   public long leastMemoryBytes() {
-    return Math.max(memoryBytes, readingBytes);
+    return Math.max(memoryBytes, exceededBytes == 0 ? readingBytes : exceededBytes + 1);
+  }
+
+  /** What is known once its job has kept failing on a node with this limit. */
+  public RunFacts havingFailedWithin(long limit) {
+    boolean tells =
+        readingBytes == 0 && limit > exceededBytes && memoryBytes > limit / SUSPECT_SHARE;
+    return tells ? new RunFacts(tar, processes, events, memoryBytes, sealed, 0, limit) : this;
   }
 }
