@@ -14,8 +14,6 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +33,9 @@ import java.util.stream.Stream;
 record RecordedVerdicts(Findings found) {
   private static final String RECORDED = "recorded";
   private static final String LOST = "the report of an earlier engine was lost";
+  private static final String NO_WITNESS =
+      ". The first status stands, but its witness is not found again; to look further, check the"
+          + " run against a new version of the suite";
 
   /** Whether this engine gave all of them, so that it must give the very same again. */
   boolean areOwn() {
@@ -50,12 +52,7 @@ record RecordedVerdicts(Findings found) {
     return mustBeFound ? AmpleBudget.appliedTo(question) : question;
   }
 
-  /**
-   * The verdict, or the recorded one with its witness where this engine leaves that open.
-   *
-   * @throws UncheckedIOException if there is no witness. The status is final, and is never shown
-   *     without one, so the attempt fails as it does on any other loss by a disk
-   */
+  /** The verdict, or the recorded one if this engine leaves that open and its witness was kept. */
   Verdict orWithKeptWitness(int at, Verdict second, List<String> processes) {
     if (areOwn() || !hadWitness(at) || second.status().isDecided()) {
       return second;
@@ -68,11 +65,7 @@ record RecordedVerdicts(Findings found) {
                     ? new Outcome.Held(RECORDED, cut)
                     : new Outcome.Measured(RECORDED, found.results().peaks().get(at), cut))
         .map(outcome -> restored(second, outcome, note(at, second)))
-        .orElseThrow(
-            () ->
-                new UncheckedIOException(
-                    "its witness was lost, and is not found again",
-                    new IOException(note(at, second))));
+        .orElse(second);
   }
 
   private boolean hadWitness(int at) {
@@ -98,7 +91,9 @@ record RecordedVerdicts(Findings found) {
       int at = verdicts.size();
       if (!status(at).isFinal() || status(at) == second.status()) {
         verdicts.add(stillWarning(at, second));
-      } else if (areOwn() || hadWitness(at) || second.status() == Status.RUNNING) {
+      } else if (areOwn()
+          || second.status() == Status.RUNNING
+          || hadWitness(at) && !second.status().isFinal()) {
         return Optional.empty();
       } else {
         verdicts.add(stillWarning(at, inPlaceOf(at, second)));
@@ -113,7 +108,11 @@ record RecordedVerdicts(Findings found) {
    */
   Findings with(Report report) {
     String statuses = ResultLetters.of(report, found.results().statuses());
-    List<Integer> partial = Certification.partialAmong(report.verdicts());
+    List<Integer> partial =
+        IntStream.range(0, report.verdicts().size())
+            .filter(at -> isOnTrust(at, report.verdicts().get(at)))
+            .boxed()
+            .toList();
     var peaks = new TreeMap<>(report.peaks());
     peaks.putAll(found.results().peaks());
     var witnesses = new TreeMap<>(Witnesses.of(report));
@@ -125,6 +124,10 @@ record RecordedVerdicts(Findings found) {
         witnesses,
         report.verdicts().stream()
             .allMatch(it -> !it.status().isDecided() || Certification.in(it).isPresent()));
+  }
+
+  private boolean isOnTrust(int at, Verdict shown) {
+    return Certification.isPartial(shown) || hadWitness(at) && !shown.status().isDecided();
   }
 
   private List<Failure> failuresWith(Report report) {
@@ -152,6 +155,8 @@ record RecordedVerdicts(Findings found) {
           case NEVER_HELD -> new Outcome.NeverHeld(RECORDED, note);
           case AVOIDABLE -> new Outcome.Avoidable(RECORDED, Optional.empty());
           case INCOMPLETE -> new Outcome.Incomplete(RECORDED, note, 0);
+          // Neither is ever shown without a witness. The row keeps the status.
+          case HELD, MEASURED -> new Outcome.Failed(note + NO_WITNESS);
           default -> new Outcome.Invalid(note, new Span(0, 0));
         };
     return restored(second, outcome, note);

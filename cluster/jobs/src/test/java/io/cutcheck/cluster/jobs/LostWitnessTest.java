@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.CheckOptions;
@@ -28,7 +27,6 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +99,7 @@ class LostWitnessTest {
   }
 
   @Test
-  void aPeakWithNoWitnessFailsTheAttemptAndIsNotRestored() {
+  void aPeakWithNoWitnessIsNotShownAndStaysInItsRow() {
     var results = new Results("m", false, List.of(), Map.of(0, 7L));
     var open =
         Verdict.of(
@@ -109,9 +107,15 @@ class LostWitnessTest {
 
     var recorded = new RecordedVerdicts(Findings.none(1).with(results));
 
-    assertThatThrownBy(() -> recorded.orWithKeptWitness(0, open, List.of("a")))
-        .isInstanceOf(UncheckedIOException.class);
-    assertThat(recorded.restoredFrom(report(open))).isEmpty();
+    Verdict again = recorded.orWithKeptWitness(0, open, List.of("a"));
+    Report restored = recorded.restoredFrom(report(again)).orElseThrow();
+
+    assertThat(restored.verdicts().getFirst().status()).isEqualTo(Status.FAILED);
+    assertThat(recorded.with(restored).results())
+        .isEqualTo(new Results("m", false, List.of(0), Map.of(0, 7L)));
+    assertThat(recorded.restoredFrom(report(open.withOutcome(new Outcome.Failed("no memory")))))
+        .as("another attempt may yet find the witness")
+        .isEmpty();
   }
 
   @Test

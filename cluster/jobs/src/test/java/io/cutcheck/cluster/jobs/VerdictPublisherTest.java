@@ -129,9 +129,9 @@ class VerdictPublisherTest {
   }
 
   @Test
-  void aLostReportComesBackOnlyWithItsWitnesses() throws Exception {
+  void aLostReportWaitsWhileItsWitnessesAreLookedFor() throws Exception {
     setStatuses("hn");
-    publisher.publish(id, report(OPEN, NEVER));
+    publisher.publish(id, report(RUNNING, NEVER));
     assertThat(check().report()).isNull();
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().hasJob()).isTrue();
@@ -144,11 +144,22 @@ class VerdictPublisherTest {
   }
 
   @Test
-  void aQuestionStaysOpenBesideAWitnessThatIsNotFound() throws Exception {
-    setStatuses("hr");
-    publisher.publish(id, report(OPEN, NEVER));
-    assertThat(check().statuses()).isEqualTo("hr");
+  void aWitnessThatIsNotFoundAgainHoldsUpNoOtherQuestion() throws Exception {
+    setStatuses("Hnr");
+    publisher.publish(id, report(OPEN, NEVER, RUNNING));
     assertThat(check().hasJob()).isTrue();
+    publisher.publish(id, report(RUNNING, RUNNING, held(1)));
+
+    assertThat(check().statuses()).isEqualTo("Hnh");
+    assertThat(check().isFinal()).isTrue();
+    assertThat(check().results().partlyConfirmed()).containsExactly(0);
+    assertThat(ResultLetters.of(stored(), "")).isEqualTo("Fnh");
+    assertThat(stored().verdicts().getFirst().outcome().toString()).contains("it was held");
+
+    loseReport();
+    publisher.publish(id, report(held(2), NEVER, held(1)));
+    assertThat(ResultLetters.of(stored(), "")).isEqualTo("Hnh");
+    assertThat(alarms()).isEmpty();
   }
 
   @Test
