@@ -416,7 +416,9 @@ class HttpApiTest {
   void describesItself() throws Exception {
     a.get("/healthz").is(200);
     assertThat(b.get("/metrics").is(200).text()).contains("cutcheck_members 3");
-    JsonNode nodes = c.get("/v1/cluster").is(200).json().get("nodes");
+    JsonNode overview = c.get("/v1/cluster").is(200).json();
+    assertThat(overview.findValuesAsText("format_level")).containsExactly("2", "2", "2", "2");
+    JsonNode nodes = overview.get("nodes");
     assertThat(nodes.findValuesAsText("leader"))
         .containsExactlyInAnyOrder("true", "false", "false");
     for (var path : a.get("/openapi.json").is(200).json().get("paths").properties()) {

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.Alarms;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -14,14 +15,17 @@ public record ClusterOverview() implements Query<ClusterOverview.Figures> {
   /**
    * How many runs and files are stored, the checks for which two results have differed, and the
    * rows that fail.
+   *
+   * @param formatLevel null from a keeper of 3.0, which serves only at the first
    */
-  public record Figures(long runs, long files, List<String> alarms) {}
+  public record Figures(long runs, long files, List<String> alarms, Integer formatLevel) {}
 
   @Override
   public Figures read(Rows rows) {
     return new Figures(
         RunTable.count(rows),
         FileTable.count(rows),
-        Stream.concat(Alarms.all(rows).stream(), FailedRows.alarms(rows).stream()).toList());
+        Stream.concat(Alarms.all(rows).stream(), FailedRows.alarms(rows).stream()).toList(),
+        HistoryTable.level(rows));
   }
 }
