@@ -28,6 +28,21 @@ class ObjectStoreTest {
   @TempDir private Path folder;
 
   @Test
+  void aNodeWithAnotherStoreRefusesToStart() throws Exception {
+    try (var s3 = startS3();
+        var cluster = TestCluster.up(folder.resolve("disks"), 3)) {
+      Sample run = Sample.of(folder, "run", 1).upload(cluster.api(0));
+      cluster.node(2).stop();
+      try (Machine wrong = cluster.node(2).withFlags(s3.flags())) {
+        wrong.start();
+        Eventually.holds("it to exit", () -> !wrong.isRunning());
+        assertThat(wrong.log()).contains("but this node would use s3://");
+      }
+      run.assertIntact(cluster.api(1));
+    }
+  }
+
+  @Test
   void allNodesMayBeDestroyedTogetherAndTheBucketBringsEverythingBack() throws Exception {
     try (var s3 = startS3()) {
       Sample run = Sample.of(folder, "run", 1);

@@ -248,12 +248,13 @@ public final class Node implements AutoCloseable {
   /** Repeats the step until it succeeds. Meanwhile callers are told what it waits for. */
   private void persist(BackgroundTasks.Task step) throws InterruptedException {
     for (String logged = null; ; ) {
-      if (outage().orElse(null) instanceof String reason) {
-        readiness.block(reason);
-        Thread.sleep(POLL);
-        continue;
-      }
       try {
+        refuseToStartWithAnotherStore();
+        if (outage().orElse(null) instanceof String reason) {
+          readiness.block(reason);
+          Thread.sleep(POLL);
+          continue;
+        }
         step.run();
         return;
       } catch (IOException e) {
@@ -265,6 +266,14 @@ public final class Node implements AutoCloseable {
         }
         Thread.sleep(AFTER_FAILURE);
       }
+    }
+  }
+
+  /** Such a node is never admitted, so it would not get as far as joining. */
+  private void refuseToStartWithAnotherStore() throws IOException, InterruptedException {
+    if (joinedInSession == 0 && log.lacksArchive()) {
+      store.requireLocation();
+      Thread.sleep(AFTER_FAILURE); // The flag is right, and the bucket may yet be mended.
     }
   }
 

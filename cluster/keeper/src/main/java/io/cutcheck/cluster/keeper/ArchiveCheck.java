@@ -76,6 +76,10 @@ final class ArchiveCheck {
                 + ". Give it the same --store as the others");
   }
 
+  boolean hasFailed() {
+    return mismatch != null;
+  }
+
   /** Empty also while the cluster is blank, and for the moment after it is founded. */
   Optional<String> whyNotReady(boolean wasReady) {
     if (mismatch != null) {

@@ -168,6 +168,11 @@ public final class CatalogService implements AutoCloseable {
     return why;
   }
 
+  /** Whether this node has looked for the catalog's newest block in its store, in vain. */
+  public boolean lacksArchive() {
+    return archiveCheck.hasFailed();
+  }
+
   /** It costs no traffic. */
   public LogStatus status() {
     LogCall.Leadership known =

@@ -87,6 +87,11 @@ final class BucketStore implements RunStore {
   }
 
   @Override
+  public void requireLocation() throws IOException {
+    views.requireLocation();
+  }
+
+  @Override
   public void bind() throws IOException {
     terms.bind();
   }

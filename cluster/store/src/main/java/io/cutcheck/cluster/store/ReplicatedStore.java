@@ -84,6 +84,11 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void requireLocation() throws IOException {
+    views.requireLocation();
+  }
+
+  @Override
   public void bind() throws IOException {
     terms.bind();
     disk.stamps().startedBefore(catalog.barrier());

@@ -137,6 +137,13 @@ public interface RunStore {
   List<PeerEndpoint> endpoints();
 
   /**
+   * It only reads the catalog, so a node may ask before it is admitted.
+   *
+   * @throws WrongStore if the cluster keeps its files elsewhere
+   */
+  void requireLocation() throws IOException;
+
+  /**
    * Ties the stored files to the catalog, and records this node's terms. It may be repeated.
    *
    * @throws ForeignCatalog if they belong to another cluster
