@@ -58,7 +58,7 @@ class RestoredVerdictsTest {
     assertThat(results)
         .hasSize(STORED + 1)
         .allMatch(
-            row -> row.results().statuses().equals("expired".equals(row.run()) ? "cc" : "rr"));
+            row -> row.results().statuses().equals("expired".equals(row.run()) ? "ff" : "rr"));
     assertThat(client.problems()).isEmpty();
   }
 

@@ -20,7 +20,8 @@ import java.util.function.Consumer;
 
 /**
  * Takes the verdicts out of rows that come from a backup, since anybody may have written that file.
- * Stored runs are checked again. The results of expired ones show as cancelled.
+ * Stored runs are checked again. Expired ones can't be, so their results have failed, like those of
+ * lost logs.
  */
 public final class RestoredVerdicts {
   private static final int ROWS_A_STEP = 500;
@@ -38,7 +39,7 @@ public final class RestoredVerdicts {
     return step(tx, CheckTable.CHECKS, from, check -> reopen(tx, check.value()))
         .or(() -> step(tx, Checkpoints.CHECKPOINTS, from, saved -> forget(tx, saved.value())))
         .or(() -> step(tx, ResultTable.FAILURES, from, failure -> tx.write(failure.key(), null)))
-        .or(() -> step(tx, ResultTable.RESULTS, from, result -> cancel(tx, result)))
+        .or(() -> step(tx, ResultTable.RESULTS, from, result -> fail(tx, result)))
         .or(() -> step(tx, ResultTable.TOTALS, from, totals -> recount(tx, totals)));
   }
 
@@ -89,10 +90,10 @@ public final class RestoredVerdicts {
     ResultTable.TOTALS.put(tx, totals, row.number(0), row.text(1));
   }
 
-  private static void cancel(Transaction tx, Table.Entry<ResultRow> row) {
+  private static void fail(Transaction tx, Table.Entry<ResultRow> row) {
     Results results = row.value().results();
     if (results.anyFinal()) {
-      Results none = Results.running(results.statuses().length()).cancelled();
+      Results none = Results.running(results.statuses().length()).failed();
       String batch = BatchTable.BY_ID.get(tx, row.number(0)).orElseThrow();
       var result = new ResultRow(row.value().run(), none, false, List.of());
       ResultTable.put(tx, batch, row.text(1), result, List.of());
