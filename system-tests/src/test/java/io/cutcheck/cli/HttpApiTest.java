@@ -416,9 +416,12 @@ class HttpApiTest {
   void describesItself() throws Exception {
     a.get("/healthz").is(200);
     assertThat(b.get("/metrics").is(200).text()).contains("cutcheck_members 3");
-    JsonNode overview = c.get("/v1/cluster").is(200).json();
-    assertThat(overview.findValuesAsText("format_level")).containsExactly("2", "2", "2", "2");
-    JsonNode nodes = overview.get("nodes");
+    // A blank cluster is at the first level.
+    a.put("/v1/suites/founding", "[q]\nquery = 'possibly true'").is(201);
+    Eventually.holds(
+        "the level to rise", () -> c.get("/v1/cluster").json().path("format_level").asInt() == 2);
+    JsonNode nodes = c.get("/v1/cluster").is(200).json().get("nodes");
+    assertThat(nodes.findValuesAsText("format_level")).containsExactly("2", "2", "2");
     assertThat(nodes.findValuesAsText("leader"))
         .containsExactlyInAnyOrder("true", "false", "false");
     for (var path : a.get("/openapi.json").is(200).json().get("paths").properties()) {
