@@ -91,6 +91,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [strict-tests](strict-tests.md) | a second reading of the tests that were changed for 3.1 |
 | | [one-judge](one-judge.md) | three lists of promises became one, and every form of the audit got the same judge |
 | | [exceptions](exceptions.md) | each documented exception to a promise: fixed, harmless or an open bug |
+| | [promises-compared](promises-compared.md) | where the documents disagreed, or promised less than the brief or 2.1, and what became of each place |
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded; a cache of their columns was tried twice, and removed |
 | | [compressing-uploads](compressing-uploads.md) | plain logs are stored as a seekable `.tar.zst` |
 | | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |

@@ -1,6 +1,6 @@
 # An earlier engine's lost witness may not be found again
 
-Status: fixed in 3.0, as the last section says. PROMISE. No verdict is wrong, and nothing passes that failed.
+Status: open for a witness that no row has, as the last section says. PROMISE. No verdict is wrong, and nothing passes that failed.
 
 ## How it showed
 
@@ -41,3 +41,8 @@ The migration fills that in from the old reports. Where this engine leaves the q
 
 The row also keeps the key that is not linearizable, and that a `for …: definitely` needs no witness.
 `AmpleBudget` and `failed` remain for a report that was lost before the migration read it, and for witnesses beyond 64 KiB in one check. A proof that this engine can't make is still `no_proof`.
+
+## What is left
+
+Such a question is [`failed` in its report](lost-witness-holds-up-its-report.md), though P79 promises the same status. A cut that is gone, and that this engine can't find, can't be shown.
+A larger bound would only move the case: every call that waits for a check holds its row, and a row has 16 MiB at most. `LostWitnessTest.theRowKeepsEveryWitnessOfAWideRun` is expected to fail.
