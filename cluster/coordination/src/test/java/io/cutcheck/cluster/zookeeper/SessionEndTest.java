@@ -31,10 +31,17 @@ class SessionEndTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
 
-  /** A session that is there on all these servers, and that no outage in a test lets time out. */
-  private record Client(ZooKeeper session) implements AutoCloseable {
+  /**
+   * Two sessions that are there on all these servers, and that no outage in a test lets time out.
+   * The bare one owns no znode, like the one that spares a keeper its questions to the archive.
+   */
+  private record Client(ZooKeeper session, ZooKeeper bare) implements AutoCloseable {
     static Client of(TestEnsemble servers, int... all) throws Exception {
-      var client = new Client(new ZooKeeper(servers.connectString(all), 120_000, _ -> {}));
+      var client =
+          new Client(
+              new ZooKeeper(servers.connectString(all), 120_000, _ -> {}),
+              new ZooKeeper(servers.connectString(all), 120_000, _ -> {}));
+      Eventually.holds("the bare session", () -> client.bare.exists("/", false) != null);
       Eventually.holds(
           "its znode",
           () ->
@@ -48,8 +55,14 @@ class SessionEndTest {
       return client;
     }
 
-    /** What its first read gets: the names at the root, or none if the session has ended. */
+    /** What its first read gets: the names at the root, or none if the sessions have ended. */
     List<String> read() {
+      List<String> names = read(session);
+      assertThat(read(bare).isEmpty()).as("the bare session has ended").isEqualTo(names.isEmpty());
+      return names;
+    }
+
+    private static List<String> read(ZooKeeper session) {
       var names = new AtomicReference<List<String>>();
       Eventually.holds(
           "an answer",
@@ -68,6 +81,7 @@ class SessionEndTest {
     public void close() {
       try {
         session.close();
+        bare.close();
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }

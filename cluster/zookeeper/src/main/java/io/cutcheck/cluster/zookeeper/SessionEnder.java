@@ -27,7 +27,8 @@ final class SessionEnder {
   /** For the sessions that the tree has now. */
   SessionEnder(ZooKeeperServer server) {
     this.server = server;
-    sessions = Set.copyOf(server.getZKDatabase().getSessions());
+    // Not getSessions(), which has only those that own a znode.
+    sessions = Set.copyOf(server.getZKDatabase().getSessionWithTimeOuts().keySet());
   }
 
   /**
