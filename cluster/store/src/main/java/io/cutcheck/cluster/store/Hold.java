@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param replyTo the caller's name in the {@link ProtocolLog}, if it writes one
  * @param enclosed small new files, this one first, that are all to be held. Or else none
  * @param alike further small files, of which the same is asked. The answer is that for the worst
- * @param owed whether it is a report or a checkpoint, which may use some of the disk's reserve
+ * @param owed whether acknowledged runs need it, so that it may use some of the disk's reserve
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Hold(

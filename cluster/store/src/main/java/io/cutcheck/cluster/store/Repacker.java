@@ -207,7 +207,7 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
       Predicate<StoredFile> isSafe)
       throws IOException, InterruptedException {
     try (HashedFile spool = store.scratch().write(out -> pack.writeWithNames(runs, out))) {
-      StoredFile file = store.storeTrace(StoredFile.folderOf(old), spool, Optional.empty());
+      StoredFile file = store.storeSuccessor(new RunStore.NewFile(StoredFile.folderOf(old), spool));
       try {
         if (!isSafe.test(file)) {
           throw new Unavailable("a zone has gone down meanwhile");

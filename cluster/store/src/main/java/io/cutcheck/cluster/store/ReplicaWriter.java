@@ -56,6 +56,13 @@ final class ReplicaWriter {
             .build();
   }
 
+  /** What a file is. All but an upload may use a disk's reserve. */
+  enum Purpose {
+    UPLOAD,
+    SUCCESSOR,
+    RESULT
+  }
+
   /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
   void spare(String node) {
     spared.put(node, true);
@@ -66,7 +73,7 @@ final class ReplicaWriter {
    * zone or a machine.
    */
   List<StoredFile> storeTraces(
-      List<RunStore.NewFile> traces, Optional<String> hasBytes, boolean small)
+      List<RunStore.NewFile> traces, Optional<String> hasBytes, Purpose purpose, boolean small)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(null);
     if (view.drains(peers.self().id())) {
@@ -82,7 +89,7 @@ final class ReplicaWriter {
         .filter(node -> !peers.isSelf(node.id()))
         .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
         .ifPresent(first::add);
-    return store(traces, view, first, true, small);
+    return store(traces, view, first, purpose, small);
   }
 
   StoredFile save(String run, FileSlice logs, HashedFile file)
@@ -100,7 +107,7 @@ final class ReplicaWriter {
             List.of(new RunStore.NewFile(run, file)),
             view,
             near,
-            false,
+            Purpose.RESULT,
             file.blob().bytes() <= MOST_BYTES_SENT_ALONG)
         .getFirst();
   }
@@ -110,7 +117,7 @@ final class ReplicaWriter {
       List<RunStore.NewFile> all,
       StoreView view,
       List<Member> preferred,
-      boolean isTrace,
+      Purpose purpose,
       boolean small)
       throws IOException, InterruptedException {
     var files = new LinkedHashMap<FileName, HashedFile>();
@@ -132,7 +139,8 @@ final class ReplicaWriter {
             .toList();
     var request =
         Hold.of(name, files.get(name).blob(), view.stamp(), sources, Hold.Mode.WRITE)
-            .with(small ? enclosed(files) : List.of(), !isTrace);
+            .with(small ? enclosed(files) : List.of(), purpose != Purpose.UPLOAD);
+    boolean isTrace = purpose != Purpose.RESULT;
     var unneeded = new LinkedHashSet<>(List.of(self));
     try (var _ = fence.hold(view.stamp())) {
       keep(files, name);

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.store.ReplicaWriter.Purpose;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,13 +122,20 @@ final class ReplicatedStore implements RunStore {
   @Override
   public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException {
-    return writer.storeTraces(List.of(new NewFile(run, trace)), hasBytes, false).getFirst();
+    return writer
+        .storeTraces(List.of(new NewFile(run, trace)), hasBytes, Purpose.UPLOAD, false)
+        .getFirst();
+  }
+
+  @Override
+  public StoredFile storeSuccessor(NewFile pack) throws IOException, InterruptedException {
+    return writer.storeTraces(List.of(pack), Optional.empty(), Purpose.SUCCESSOR, false).getFirst();
   }
 
   @Override
   public List<StoredFile> storeTraces(List<NewFile> traces)
       throws IOException, InterruptedException {
-    return writer.storeTraces(traces, Optional.empty(), true);
+    return writer.storeTraces(traces, Optional.empty(), Purpose.UPLOAD, true);
   }
 
   @Override

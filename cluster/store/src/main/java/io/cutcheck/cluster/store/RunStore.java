@@ -52,6 +52,11 @@ public interface RunStore {
   StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
       throws IOException, InterruptedException;
 
+  /** The same for a pack that replaces a larger one. It makes room, so it may use the reserve. */
+  default StoredFile storeSuccessor(NewFile pack) throws IOException, InterruptedException {
+    return storeTrace(pack.folder(), pack.content(), Optional.empty());
+  }
+
   /** Fails if too few nodes are there to store a run, so that none need be read in vain. */
   default void requireReplicas() throws IOException {}
 

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -48,6 +49,31 @@ class PackedRunsTest {
           assertThat(new RunClient(cluster, stores, "more").tryUpload(cluster.node("n0")))
               .isFalse();
           assertThat(runs.getFirst().tryPublish(cluster.node("n0"))).isTrue();
+        });
+  }
+
+  @Test
+  void aDeletedOneLeavesDisksThatAreAtTheirReserve() {
+    SimulatedStores.play(
+        3,
+        Medium.DISKS,
+        3,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          FileRow whole = runs.getFirst().logsFile();
+          long free = Files.getFileStore(stores.folderOf("n0")).getUsableSpace();
+          var atReserve = new StoreSettings(3, FORTNIGHT, Duration.ofSeconds(10), free + free / 4);
+          for (String node : List.of("n0", "n1", "n2")) {
+            stores.start(node, "", node, atReserve);
+            stores.sleep(20);
+          }
+          runs.get(1).delete();
+          runs.get(2).delete();
+          stores.sleep(120);
+
+          assertThat(runs.getFirst().logsFile().name()).isNotEqualTo(whole.name());
+          runs.getFirst().assertReadable();
         });
   }
 
