@@ -12,7 +12,7 @@ Two properties can't hold to the letter. A failure that was muted on its first n
 
 | choice | why |
 | --- | --- |
-| what a night withholds is a list of its own, and no flag | a node of 3.0 drops unknown fields. A lost flag would excuse, and a lost list can't |
+| what a night withholds is marked in its wording | a node of 3.0 drops unknown fields. A lost flag would excuse, and [a lost list hid a surge](bugs/nodes-of-3.0-drop-withheld-failures.md) |
 | each comparison is chosen without looking at the batch | 3.0 left out nights of under half the batch's size, so fewer runs could bring in a night that excused it |
 | a question's fingerprints are also judged together | a surge can be spread thin. This only adds alarms |
 | a merge still excuses, while it lasts | it is a person's word, like a mute. It covers the fingerprints that it was made with, up to the reported ones' rate |
@@ -54,7 +54,7 @@ I had expected that last one to remove most of them. The alarms by chance come f
 ## What can still pass
 
 - A new bug with an old one's fingerprint and rate.
-- A surge that is spread so thin that only the question's total shows it, while another bug fades that is spread as thin and came on the same nights.
+- A surge that is spread so thin that [chance gives as many risers](bugs/thin-surge-passes-beside-a-thin-fading-bug.md), while another bug fades that is spread as thin.
 - The return of a bug so rare that chance explains its absence.
 - A return after nights that were all short, or left the question undecided.
 

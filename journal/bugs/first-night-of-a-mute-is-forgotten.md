@@ -14,12 +14,14 @@ A failure or a wording that reaches a line after its mute is held to its first n
 
 ## Fix
 
-Open. The first night's rate would have to be stored with the mute. To mute the issue again stores the line's own rate.
+Whatever a mute takes from a line's nights is stored with that line's next night, as a `MuteOnLine`.
+
+That also ends two false passes, which the new tests showed. A line whose first night had 2 runs of 20 passed with 11. And a mute of 3.0, which goes by the line's nights before it, fell back on a pull request's rate.
 
 ## Test
 
-`open-bugs/first-night-of-a-mute-is-forgotten`, which is expected to fail.
+`RegressionsTest.andThatOfTheFirstNightOnAnotherLineOrWording` and the second case of `itsMutesAreHeldToWhatTheLineHadThen`, which failed before. The case above now exits with 0 on a real node.
 
 ## Cost
 
-None.
+A table of format level 2, with a row for each such mute and line. Recording a night reads the line's nights once more. A night that was out of sight before the upgrade is not found again.

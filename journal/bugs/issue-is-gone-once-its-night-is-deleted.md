@@ -14,12 +14,12 @@ A night of main had a bug, and a later pull request lacked it. Once the night's 
 
 ## Fix
 
-Open. None has been tried.
+The list also reads what each line's recorded nights still have (`ReadUnended`), even if no stored batch names that line.
 
 ## Test
 
-`open-bugs/issue-is-gone-once-its-night-is-deleted`, which is expected to fail.
+`RegressionsTest.evenIfTheBatchOfItsNightIsDeleted`, which failed before. The case above is now `ongoing` on a real node.
 
 ## Cost
 
-None.
+One more read for each list, of at most 100,000 entries, and only once no node of 3.0 is left. A line that was abandoned with an issue keeps it `ongoing` while any listed batch has it.

@@ -22,4 +22,4 @@ A guessed rate is marked when it is stored, and only such a one is lowered. To l
 
 ## Cost
 
-One more field in a guessed rate. A rate that is held to a line's first night [still shrinks](first-night-of-a-mute-is-forgotten.md).
+One more field in a guessed rate. A rate that is held to a line's first night [needed another fix](first-night-of-a-mute-is-forgotten.md).

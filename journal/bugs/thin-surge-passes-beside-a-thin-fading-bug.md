@@ -14,12 +14,26 @@ No fingerprint surges by itself, and their sum falls.
 
 ## Fix
 
-Open. None was tried beyond that fix.
+`ThinSurge` counts the fingerprints that have risen, and takes nothing off for those that fell. They escalate if there are more of them than chance gives among so many. Lines, mutes and `--since` all use it.
+
+Judging every subset by its sum would fail nearly every night of a question with hundreds of fingerprints. Choosing the subset by tonight's counts would let more failures turn a failure into a pass. I built neither.
 
 ## Test
 
-`open-bugs/thin-surge-passes-beside-a-thin-fading-bug`, which is expected to fail.
+`RegressionsTest.orWhileOneFadesThatIsSpreadAsThinly` and `evenIfTheSurgingOneWasMostlyFixed`, whose five cases failed before. `GateModel` follows, and `GateModelTest.bothHoldWhereBugsAreSpreadThinly` compares them. The case above now exits with 1 on a real node.
 
 ## Cost
 
-None.
+No more false alarms in `MonthsOfNightsTest` on its own seeds. There are more where a question has many fingerprints and few nights, as with `--since`. In this simulation a fifth of them rise fourfold and the rest end; each figure is of 200 gates on 20 histories, and counts only escalations:
+
+| fingerprints × runs each | nights before | caught, before and now | unchanged code fails, before and now |
+| --- | --- | --- | --- |
+| 50 × 1 | 1 | 0.5%, 20.5% | 0%, 0% |
+| 50 × 1 | 3 | 23%, 70% | 0.5%, 1% |
+| 50 × 1 | 10 | 74%, 86.5% | 4%, 4.5% |
+| 50 × 3 | 1 | 77.5%, 100% | 0%, 26% |
+| 200 × 2 | 1 | 60.5%, 100% | 0%, 36% |
+| 200 × 2 | 3 | 100%, 100% | 4.5%, 18.5% |
+| 200 × 2 | 10 | 100%, 100% | 16.5%, 16.5% |
+
+So a surge still passes where the counts are so small that chance gives as many risers.

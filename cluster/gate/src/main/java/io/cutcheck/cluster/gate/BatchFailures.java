@@ -55,21 +55,20 @@ record BatchFailures(
     runs.fingerprints().stream()
         .collect(Collectors.groupingBy(issueOf))
         .forEach((issue, its) -> issueRuns.put(issue, runs.runsOf(its).cardinality()));
-    var reported = new ArrayList<Night.Reported>();
-    var withheld = new ArrayList<Night.Reported>();
+    var failures = new ArrayList<Night.Reported>();
     for (Fingerprint print : runs.fingerprints()) {
-      (isWithheld.test(print) ? withheld : reported)
-          .add(
-              new Night.Reported(
-                  print.question(),
-                  asked.get(print.question()).wording(),
-                  print.key(),
-                  print.id(),
-                  issueOf.apply(print),
-                  runs.count(print),
-                  isNews.test(print),
-                  runs.example(print),
-                  runs.exampleVersion(print)));
+      var failure =
+          new Night.Reported(
+              print.question(),
+              asked.get(print.question()).wording(),
+              print.key(),
+              print.id(),
+              issueOf.apply(print),
+              runs.count(print),
+              isNews.test(print),
+              runs.example(print),
+              runs.exampleVersion(print));
+      failures.add(isWithheld.test(print) ? failure.asWithheld() : failure);
     }
     return new Night(
         batchId,
@@ -77,8 +76,8 @@ record BatchFailures(
         size,
         whole,
         List.copyOf(asked.values()),
-        reported,
-        withheld,
+        failures,
+        List.of(),
         issueRuns);
   }
 }

@@ -129,7 +129,7 @@ final class BatchJudge {
     BatchFailures tonight =
         shortfall.isEmpty() ? counted.failures() : counted.failures().cutShort();
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
-    Gate gate = Gate.of(tonight, baseline.nightsOf(), nights, since, known);
+    Gate gate = Gate.of(tonight, line.line(baseline.nightsOf()), since, known);
     BatchDigest counts = shortfall.isEmpty() ? counted.digest() : counted.digest().cutShort();
     List<NightComparison> answers =
         Stream.concat(Stream.of(gate.answer()), others.stream()).toList();

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 final class FailureSeries {
   static final double CHANCE_OF_SURGE = 0.001;
   private static final double CHANCE_OF_ABSENCE = 0.01;
+  private static final int WEEK = 7;
 
   /** Why the nights don't excuse a failure. */
   enum News {
@@ -72,6 +73,17 @@ final class FailureSeries {
   /** The most runs that had the failures on one night. */
   int peak() {
     return IntStream.range(0, size()).map(at -> night(at).failed()).max().orElse(0);
+  }
+
+  /** The rate of the spell's first nights. */
+  Rate firstWeek() {
+    return sum(spell, Math.min(size(), spell + WEEK));
+  }
+
+  /** That of its last, as if they had one failure at least. */
+  Rate lastWeek() {
+    Rate last = sum(Math.max(spell, size() - WEEK), size());
+    return isEmpty() || last.failed() > 0 ? last : new Rate(1, Math.max(1, last.runs()));
   }
 
   /** Whether the line has been told of a rate far above this one, and is still there. */

@@ -13,17 +13,12 @@ import java.util.Optional;
  */
 record Gate(BatchFailures tonight, NightComparison answer, NightComparison byLine) {
   /**
-   * @param line the batch's line or base, or null
-   * @param nights those of the batch's line or base that precede it, the oldest first
+   * @param line the batch's line or base, with the nights that precede the batch
    */
   static Gate of(
-      BatchFailures tonight,
-      String line,
-      List<Night> nights,
-      Optional<Night> since,
-      KnownIssues known) {
-    var mutes = new LineMutes(tonight, known, line, nights);
-    var byLine = new NightComparison(tonight, nights, tonight::asks, known, mutes);
+      BatchFailures tonight, RecordedLine line, Optional<Night> since, KnownIssues known) {
+    var mutes = new LineMutes(tonight, known, line);
+    var byLine = new NightComparison(tonight, line.nights(), tonight::asks, known, mutes);
     return new Gate(
         tonight,
         since

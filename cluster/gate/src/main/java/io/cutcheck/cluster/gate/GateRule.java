@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Decides which of a batch's failures are excused. A failure is <i>news</i> unless its own nights
@@ -70,6 +72,7 @@ final class GateRule {
     for (Set<Fingerprint> cohort : line.cohorts(question)) {
       holdToLine(question, cohort, News.BACK);
       holdToLine(question, cohort, News.ESCALATING);
+      holdToLine(cohort, News.ESCALATING, some -> thinSurge(line, some));
       reported.addAll(cohort);
       // These may be late ways of an older bug. But the end of a later bug says nothing of them.
       if (!tonights(cohort).isEmpty()) {
@@ -79,13 +82,15 @@ final class GateRule {
     for (List<Fingerprint> some : withRarer(reported, it -> line.of(it).peak())) {
       holdToLine(question, some, News.ESCALATING);
     }
+    holdToLine(reported, News.ESCALATING, some -> thinSurge(line, some));
     for (List<Fingerprint> ofOneMute : mutes.of(question)) {
-      for (List<Fingerprint> some : withRarer(ofOneMute, it -> mutes.rate(List.of(it)).failed())) {
+      for (List<Fingerprint> some : withRarer(ofOneMute, it -> mutes.rate(it).failed())) {
         List<Fingerprint> quiet = some.stream().filter(it -> !isAlarming(it)).toList();
         if (quiet.size() > 1) {
           holdToMute(quiet, line.of(question, quiet), seen.of(question, quiet));
         }
       }
+      holdEachToMute(ofOneMute.stream().filter(it -> !isAlarming(it)).toList());
     }
     merges.forEach(ids -> holdToMerge(question, reported, ids));
   }
@@ -104,39 +109,68 @@ final class GateRule {
     return groups;
   }
 
-  /** A muted failure brings no blame on others, but what only its mute excuses must be news. */
+  /** By their sum. */
   private void holdToLine(String question, Collection<Fingerprint> prints, News kind) {
-    holdToLine(question, prints.stream().filter(it -> !mutes.has(it)).toList(), kind, _ -> true);
-    holdToLine(question, prints, kind, mutes::has);
+    holdToLine(
+        prints,
+        kind,
+        some -> {
+          FailureSeries series = line.of(question, some);
+          Rate now = tonight.rate(some);
+          return (kind == News.BACK ? series.isBack(now) : series.surges(now)) ? some : List.of();
+        });
   }
 
-  /** What is news by itself is left out, so that it does not bring blame on the others. */
+  /**
+   * What is news by itself is left out, so that it does not bring blame on the others. Nor does a
+   * muted failure, but what only its mute excuses must be news.
+   */
   private void holdToLine(
-      String question, Collection<Fingerprint> prints, News kind, Predicate<Fingerprint> blamed) {
-    List<Fingerprint> quiet = prints.stream().filter(it -> !news.containsKey(it)).toList();
-    List<Fingerprint> present = tonights(quiet).stream().filter(blamed).toList();
-    if (quiet.size() > 1 && !present.isEmpty()) {
-      FailureSeries series = line.of(question, quiet);
-      Rate now = tonight.rate(quiet);
-      if (kind == News.BACK ? series.isBack(now) : series.surges(now)) {
-        present.forEach(print -> news.put(print, kind));
+      Collection<Fingerprint> prints, News kind, UnaryOperator<List<Fingerprint>> accused) {
+    for (boolean withMuted : List.of(false, true)) {
+      List<Fingerprint> quiet =
+          prints.stream().filter(it -> !isNews(it) && (withMuted || !mutes.has(it))).toList();
+      Predicate<Fingerprint> blamed = it -> mutes.has(it) == withMuted;
+      if (quiet.size() > 1 && tonights(quiet).stream().anyMatch(blamed)) {
+        tonights(accused.apply(quiet)).stream().filter(blamed).forEach(it -> news.put(it, kind));
       }
     }
   }
 
-  /** Going beyond a mute is news once. From then on the line's nights alone judge. */
+  private List<Fingerprint> thinSurge(LineHistory history, List<Fingerprint> prints) {
+    return Stream.concat(
+            ThinSurge.among(prints, it -> history.of(it).firstWeek(), tonight).stream(),
+            ThinSurge.among(prints, it -> history.of(it).lastWeek(), tonight).stream())
+        .toList();
+  }
+
+  /** By their sum. */
   private void holdToMute(List<Fingerprint> prints, FailureSeries series, FailureSeries all) {
     Rate now = tonight.rate(prints);
     Rate mute = mutes.rate(prints);
     boolean surges = now.isFarAbove(mute) && (series.surges(now) || all.surges(now));
     if (surges || MuteRates.isBeyond(now, mute)) {
-      for (Fingerprint print : tonights(prints)) {
-        muted.remove(print);
-        if (surges || !series.hasOutgrown(mute)) {
-          news.putIfAbsent(print, News.ESCALATING);
-          beyondMute.add(print);
-        }
-      }
+      tonights(prints).forEach(print -> exceedMute(print, surges || !series.hasOutgrown(mute)));
+    }
+  }
+
+  private void holdEachToMute(List<Fingerprint> prints) {
+    if (prints.size() > 1) {
+      ThinSurge.among(prints, mutes::rate, tonight)
+          .forEach(it -> exceedMute(it, !line.of(it).hasOutgrown(mutes.rate(it))));
+      Stream.of(line, seen)
+          .flatMap(history -> thinSurge(history, prints).stream())
+          .filter(it -> tonight.rate(List.of(it)).isFarAbove(mutes.rate(it)))
+          .forEach(it -> exceedMute(it, true));
+    }
+  }
+
+  /** Going beyond a mute is news once. From then on the line's nights alone judge. */
+  private void exceedMute(Fingerprint print, boolean isNews) {
+    muted.remove(print);
+    if (isNews) {
+      news.putIfAbsent(print, News.ESCALATING);
+      beyondMute.add(print);
     }
   }
 

@@ -5,10 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.NightComparison.Marks;
 import io.cutcheck.view.digest.NightVersions;
+import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.NightFailures;
 import java.time.Duration;
@@ -104,12 +106,26 @@ final class IssueLister {
             earlier,
             (_, _) -> true,
             known,
-            new LineMutes(joined.getLast(), known, null, List.of()));
+            new LineMutes(joined.getLast(), known, new RecordedLine(null, List.of(), List.of())));
+    List<String> questions =
+        all.members().values().stream()
+            .flatMap(List::stream)
+            .map(Fingerprint::question)
+            .distinct()
+            .toList();
+    // A keeper of 3.0 does not know that query.
+    var ofLines =
+        new IssueNights.OfLines(
+            lines,
+            records.formatLevel() < FormatLevel.SECOND
+                ? IssueNights.OfLines.NONE.recorded()
+                : catalog.readRecent(
+                    new ReadUnended(suite, questions, readable, heads.getLast().row().id())));
     return new Listing(
         known,
         all,
         QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), lines), all),
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), ofLines), all),
         versions,
         heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
         joined.stream().mapToInt(batch -> batch.runs().unread()).sum());

@@ -8,9 +8,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** One issue's fingerprints over the nights, as people are shown them. It decides nothing. */
 final class IssueNights {
+  /**
+   * What is known of the lines, where the nights may be of several.
+   *
+   * @param ofBatches by the names of the batches that have one
+   */
+  record OfLines(Map<String, String> ofBatches, ReadUnended.Unended recorded) {
+    static final OfLines NONE = new OfLines(Map.of(), new ReadUnended.Unended(Map.of()));
+  }
+
   private final List<Fingerprint> prints;
   private final List<NightCounts> nights;
   private final List<NightCounts> having;
@@ -40,12 +50,8 @@ final class IssueNights {
     return prints.stream().filter(nights.getLast()::has).toList();
   }
 
-  /**
-   * By the nights alone: "back", "ongoing" or "gone". No other batch ends what a line has.
-   *
-   * @param lines by the names of the batches that have one, where those may differ
-   */
-  String state(Map<String, String> lines) {
+  /** By the nights alone: "back", "ongoing" or "gone". No other batch ends what a line has. */
+  String state(OfLines lines) {
     List<NightCounts> telling = telling();
     if (tonights().isEmpty()) {
       return isGoneAfter(telling, lines) ? "gone" : "ongoing";
@@ -67,14 +73,22 @@ final class IssueNights {
         .toList();
   }
 
-  private boolean isGoneAfter(List<NightCounts> telling, Map<String, String> lines) {
+  private boolean isGoneAfter(List<NightCounts> telling, OfLines lines) {
     var lastOfLine = new HashMap<String, NightCounts>();
     telling.stream()
-        .filter(night -> lines.containsKey(night.batch()))
-        .forEach(night -> lastOfLine.put(lines.get(night.batch()), night));
+        .filter(night -> lines.ofBatches.containsKey(night.batch()))
+        .forEach(night -> lastOfLine.put(lines.ofBatches.get(night.batch()), night));
+    Predicate<Map.Entry<String, Long>> isSuperseded =
+        had ->
+            lastOfLine.get(had.getKey()) instanceof NightCounts last
+                && last.batchId() > had.getValue();
     return !telling.isEmpty()
         && !having.contains(telling.getLast())
-        && lastOfLine.values().stream().noneMatch(having::contains);
+        && lastOfLine.values().stream().noneMatch(having::contains)
+        && prints.stream()
+            .flatMap(
+                it -> lines.recorded.batchIds().getOrDefault(it.id(), Map.of()).entrySet().stream())
+            .allMatch(isSuperseded);
   }
 
   /** Tonight, and the nights that asked any of its questions. */

@@ -93,7 +93,8 @@ final class LineHistory {
     for (Vouched it : nights) {
       List<Fingerprint> seen = prints.stream().filter(it.night::has).toList();
       List<Fingerprint> reported = seen.stream().filter(it.runs::containsKey).toList();
-      if (seen.isEmpty() || !reported.isEmpty()) {
+      // Without a part that is judged afresh, the sum would seem to have fallen.
+      if (seen.isEmpty() || !reported.isEmpty() && seen.stream().noneMatch(it.night::isRetried)) {
         Rate rate = it.night.rate(question, reported.stream().mapToInt(it.runs::get).sum());
         // News of one way does not tell anybody that all of them together have crept up.
         boolean wasNews =

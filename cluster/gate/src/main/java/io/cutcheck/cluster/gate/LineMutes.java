@@ -2,7 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
-import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.MuteOnLine;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,14 +20,10 @@ final class LineMutes {
   private final Map<Fingerprint, Rate> rates = new HashMap<>();
   private final Map<String, List<List<Fingerprint>>> byQuestion = new HashMap<>();
 
-  /**
-   * @param line the batch's line or base, or null
-   * @param nights those of that line, the oldest first
-   */
-  LineMutes(BatchFailures tonight, KnownIssues known, String line, List<Night> nights) {
+  LineMutes(BatchFailures tonight, KnownIssues known, RecordedLine line) {
     this.tonight = tonight;
     for (IssueRow issue : known.muted()) {
-      Map<Fingerprint, Rate> its = ratesOf(issue, line, nights);
+      Map<Fingerprint, Rate> its = ratesOf(issue, line);
       its.keySet().removeIf(print -> !known.isPartOf(issue.id(), print));
       rates.putAll(its);
       its.keySet().stream()
@@ -37,27 +33,21 @@ final class LineMutes {
     }
   }
 
-  /**
-   * A mute may have no rates of a line that had its issue: 3.0 stored none, and the line's batches
-   * may have been gone. That line's nights from before the mute then say what they were.
-   */
-  private Map<Fingerprint, Rate> ratesOf(IssueRow issue, String line, List<Night> nights) {
-    List<MutedFailure> stored = issue.mute().value().failures();
-    if (line != null && stored.stream().anyMatch(it -> line.equals(it.line()))) {
-      return asked(MuteRates.storedFor(line, issue, nights));
+  private Map<Fingerprint, Rate> ratesOf(IssueRow issue, RecordedLine line) {
+    if (!line.ownRates(issue).isEmpty()) {
+      return asked(line.heldRates(issue));
     }
     Map<Fingerprint, Rate> general =
-        asked(stored.stream().filter(it -> it.line() == null).toList());
-    List<MutedFailure> ofLine =
-        MuteRates.measure(line, stored, MuteRates.beforeMute(issue, nights));
-    if (ofLine.isEmpty()) {
+        asked(issue.mute().value().failures().stream().filter(it -> it.line() == null).toList());
+    MuteOnLine ofLine = line.fromNights(issue);
+    if (!ofLine.hadIssue()) {
       // The issue has reached the line since, and is held to the rate with which it came.
-      asked(MuteRates.firstSeen(stored, nights))
+      asked(ofLine.rates())
           .forEach(
               (print, first) -> general.computeIfPresent(print, (_, rate) -> lower(rate, first)));
       return general;
     }
-    Map<Fingerprint, Rate> own = asked(ofLine);
+    Map<Fingerprint, Rate> own = asked(ofLine.rates());
     own.keySet().retainAll(general.keySet());
     own.replaceAll((print, rate) -> lower(rate, general.get(print)));
     return own;
@@ -87,6 +77,10 @@ final class LineMutes {
     var groups = new ArrayList<>(byQuestion.getOrDefault(question, List.of()));
     groups.add(groups.stream().flatMap(List::stream).toList());
     return groups;
+  }
+
+  Rate rate(Fingerprint print) {
+    return rates.get(print);
   }
 
   /** Of some muted failures of one question together. It is as sure as the least sure of them. */

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.gate;
 
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
-import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.issues.Fingerprint;
@@ -113,34 +111,18 @@ final class MuteRates {
     return measured;
   }
 
-  /** Each of an issue's failures that these nights have, at its rate on the first that has it. */
-  static List<MutedFailure> firstSeen(List<MutedFailure> issue, List<Night> nights) {
+  /** Those that were seen earlier, and an issue's other failures at their first night's rate. */
+  static List<MutedFailure> firstSeen(
+      List<MutedFailure> issue, List<MutedFailure> earlier, List<Night> nights) {
     Set<Way> ways = issue.stream().map(Way::of).collect(Collectors.toCollection(HashSet::new));
-    var found = new ArrayList<MutedFailure>();
+    earlier.forEach(it -> ways.remove(Way.of(it)));
+    var found = new ArrayList<>(earlier);
     for (Night night : nights) {
       Sample sample = Sample.of(night, ways);
       sample.failed.keySet().forEach(way -> found.add(way.at(sample.rate(way), null)));
       ways.removeAll(sample.failed.keySet());
     }
     return found;
-  }
-
-  /**
-   * A line's stored rates. That of a wording which the line has had only since the mute was a
-   * guess, and is held to the first night's.
-   */
-  static List<MutedFailure> storedFor(String line, IssueRow issue, List<Night> nights) {
-    List<MutedFailure> own =
-        issue.mute().value().failures().stream().filter(it -> line.equals(it.line())).toList();
-    List<MutedFailure> since =
-        firstSeen(own.stream().filter(MutedFailure::guessed).toList(), nights);
-    return adjusted(own, since, Rate.LOWEST_FIRST.reversed());
-  }
-
-  static List<Night> beforeMute(IssueRow issue, List<Night> nights) {
-    return nights.stream()
-        .filter(night -> ClusterState.blockOf(night.batchId()) <= issue.mute().at())
-        .toList();
   }
 
   /** The first few together, up to one that is plainly of another rate. */

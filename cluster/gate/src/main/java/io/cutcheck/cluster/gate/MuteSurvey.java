@@ -10,9 +10,7 @@ import io.cutcheck.view.issues.Fingerprint;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,21 +27,20 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
   List<MutedFailure> now() throws Unavailable {
     List<MutedFailure> old =
         listing.known().mute(issue).map(IssueRow.Mute::failures).orElse(List.of());
-    Map<String, List<Night>> lines = lines(old);
+    List<RecordedLine> lines = lines(old);
     var all = new ArrayList<>(batches(_ -> true));
-    lines.values().forEach(all::addAll);
+    lines.forEach(line -> all.addAll(line.nights()));
     List<MutedFailure> failures = MuteRates.unrated(this::has, all);
     var rated = new ArrayList<>(renewed(null, general(failures), old));
-    lines.forEach(
-        (line, nights) -> {
-          List<MutedFailure> own = MuteRates.measure(line, failures, nights);
-          List<MutedFailure> before =
-              listing.known().muted().stream()
-                  .filter(it -> it.id().equals(issue))
-                  .flatMap(it -> MuteRates.storedFor(line, it, nights).stream())
-                  .toList();
-          rated.addAll(renewed(line, withRewordings(own, failures, nights), before));
-        });
+    for (RecordedLine line : lines) {
+      List<MutedFailure> own = MuteRates.measure(line.name(), failures, line.nights());
+      List<MutedFailure> before =
+          listing.known().muted().stream()
+              .filter(it -> it.id().equals(issue))
+              .flatMap(it -> line.heldRates(it).stream())
+              .toList();
+      rated.addAll(renewed(line.name(), withRewordings(own, failures, line.nights()), before));
+    }
     // A node of 3.0 knows of no lines here, and takes the first.
     rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
     return rated;
@@ -111,7 +108,7 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
     return measured.isEmpty() ? its : MuteRates.adjusted(measured, its, Rate.LOWEST_FIRST);
   }
 
-  private Map<String, List<Night>> lines(List<MutedFailure> old) throws Unavailable {
+  private List<RecordedLine> lines(List<MutedFailure> old) throws Unavailable {
     List<String> names =
         Stream.concat(
                 old.stream().map(MutedFailure::line),
@@ -121,9 +118,9 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
             .distinct()
             .limit(MOST_LINES)
             .toList();
-    var lines = new LinkedHashMap<String, List<Night>>();
+    var lines = new ArrayList<RecordedLine>();
     for (String line : names) {
-      lines.put(line, catalog.readRecent(new ReadRecords(suite, line, 0)).nights());
+      lines.add(catalog.readRecent(new ReadRecords(suite, line, 0)).line(line));
     }
     return lines;
   }

@@ -130,15 +130,11 @@ final class NightComparison {
   }
 
   List<Issue> issues() {
-    return issues(marks(), Map.of());
+    return issues(marks(), IssueNights.OfLines.NONE);
   }
 
-  /**
-   * The alarming first and the muted last; otherwise by state, and then the commonest first.
-   *
-   * @param lines by the names of the batches that have one, where those may differ
-   */
-  List<Issue> issues(Marks marks, Map<String, String> lines) {
+  /** The alarming first and the muted last; otherwise by state, and then the commonest first. */
+  List<Issue> issues(Marks marks, IssueNights.OfLines lines) {
     Map<String, List<Issue.Merged>> merged = known.merged();
     return issues.keySet().stream()
         .map(id -> describe(id, marks, lines, merged.getOrDefault(id, List.of())))
@@ -147,7 +143,7 @@ final class NightComparison {
   }
 
   private Issue describe(
-      String id, Marks marks, Map<String, String> lines, List<Issue.Merged> merged) {
+      String id, Marks marks, IssueNights.OfLines lines, List<Issue.Merged> merged) {
     IssueNights issue = issues.get(id);
     List<Fingerprint> now = issue.tonights();
     List<Issue.Night> counts = issue.counts();

@@ -30,7 +30,7 @@ final class NightCounts {
     }
     Predicate<Night.Reported> wanted =
         it -> asks(it.question()) && counts.test(it.question(), it.wording());
-    night.failures().stream().filter(wanted).forEach(it -> reported.put(printOf(it), it));
+    night.reported().filter(wanted).forEach(it -> reported.put(printOf(it), it));
     night
         .seen()
         .filter(wanted)
@@ -63,6 +63,10 @@ final class NightCounts {
   /** Its failures, without those that it withholds. */
   Map<Fingerprint, Night.Reported> reported() {
     return reported;
+  }
+
+  long batchId() {
+    return night.batchId();
   }
 
   String batch() {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.view.issues.NightFailures;
 import java.util.Comparator;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
 import org.apache.commons.statistics.distribution.HypergeometricDistribution;
 
 /** So many runs failed, of so many that decided the question. */
@@ -40,6 +41,22 @@ record Rate(int failed, int runs) {
     // The tail's first term mostly settles it, at a fraction of the cost.
     return even.probability(failed) < chance
         && even.survivalProbability(failed - 1) < chance * (1 - ROUNDING);
+  }
+
+  /** That so many of these runs would fail, or more, if each did with that chance. */
+  double chanceAt(double share) {
+    return BinomialDistribution.of(runs, share).survivalProbability(failed - 1);
+  }
+
+  /** The logarithm of how much likelier both counts are at their own rates than at one. */
+  double evidenceAgainst(Rate other) {
+    return logLikelihood() + other.logLikelihood() - plus(other).logLikelihood();
+  }
+
+  private double logLikelihood() {
+    return failed == 0 || failed == runs
+        ? 0
+        : failed * Math.log(share()) + (runs - failed) * Math.log1p(-share());
   }
 
   Rate minus(Rate part) {

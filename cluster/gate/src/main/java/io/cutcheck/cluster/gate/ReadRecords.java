@@ -2,10 +2,12 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
+import io.cutcheck.cluster.catalog.gate.MuteOnLine;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -30,15 +32,23 @@ public record ReadRecords(String suite, String line, long batchId)
    * @param gates those that the batch has been through
    * @param otherSuites if none of those nights is whole, those that tell how large the batch should
    *     be, the latest first
+   * @param formatLevel the catalog's, or zero if a keeper of 3.0 answers
    */
   public record Records(
       boolean exists,
       List<Night> nights,
       List<IssueRow> issues,
       List<GateRow> gates,
-      List<Night> otherSuites) {
+      List<Night> otherSuites,
+      List<MuteOnLine> mutes,
+      int formatLevel) {
     public Records {
+      mutes = mutes == null ? List.of() : mutes;
       otherSuites = otherSuites == null ? List.of() : otherSuites;
+    }
+
+    RecordedLine line(String name) {
+      return new RecordedLine(name, nights, mutes);
     }
   }
 
@@ -49,7 +59,7 @@ public record ReadRecords(String suite, String line, long batchId)
       var earlier = NightTable.before(rows, suite, line, batchId).limit(MOST_NIGHTS).iterator();
       for (int entries = 0; entries < MOST_ENTRIES && earlier.hasNext(); ) {
         nights.add(earlier.next());
-        entries += nights.getLast().failures().size() + nights.getLast().questions().size();
+        entries += (int) nights.getLast().reported().count() + nights.getLast().questions().size();
       }
     }
     return new Records(
@@ -59,6 +69,8 @@ public record ReadRecords(String suite, String line, long batchId)
         GateTable.of(rows, batchId, suite),
         line == null || nights.stream().anyMatch(Night::whole)
             ? List.of()
-            : BatchSize.usual(rows, suite, line, batchId));
+            : BatchSize.usual(rows, suite, line, batchId),
+        line == null ? List.of() : MuteOnLine.of(rows, suite, line),
+        HistoryTable.level(rows));
   }
 }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -33,15 +35,12 @@ record GateModel(
 
   /**
    * The gate fails if any is {@code told}. What is neither that nor {@code old} is withheld, and
-   * shows a later surge unless its question is {@code open} again.
+   * shows a later surge unless it is {@code open} again.
    */
-  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old, List<String> open) {
-    /** For the next batch of its name, only the questions that passed have reported anything. */
+  record Recorded(Sent batch, Set<Fingerprint> told, Set<Fingerprint> old, Set<Fingerprint> open) {
+    /** For the next batch of its name, what it failed on says nothing, alone or in a sum. */
     Recorded retried() {
-      var failed = new ArrayList<>(open);
-      told.forEach(it -> failed.add(it.question()));
-      return new Recorded(
-          batch, Set.of(), where(old, it -> !failed.contains(it.question())), failed);
+      return new Recorded(batch, Set.of(), old, told);
     }
 
     boolean reports(Fingerprint print) {
@@ -60,7 +59,7 @@ record GateModel(
         now,
         where(all, it -> news.contains(it) && !excused.contains(it)),
         where(all, it -> !news.contains(it)),
-        List.of());
+        Set.of());
   }
 
   private void judge(Sent now, String question, Set<Fingerprint> news, Set<Fingerprint> excused) {
@@ -76,6 +75,7 @@ record GateModel(
           where(night.batch.failing.keySet(), ours.and(night::reports).and(known::add));
       holdToLine(now, question, first, ModelSeries::isBack, news);
       holdToLine(now, question, first, ModelSeries::surges, news);
+      holdToLine(now, first, some -> risen(now, question, some, false), news);
       if (now.rate(first).failed() > 0) {
         holdToLine(now, question, known, ModelSeries::isBack, news);
       }
@@ -85,6 +85,7 @@ record GateModel(
           it -> nights.stream().allMatch(n -> !n.reports(it) || n.batch.failing.get(it) < limit);
       holdToLine(now, question, where(known, rare), ModelSeries::surges, news);
     }
+    holdToLine(now, known, some -> risen(now, question, some, false), news);
 
     var rates = new HashMap<Fingerprint, ModelRate>();
     mutes.forEach(rates::putAll);
@@ -100,6 +101,8 @@ record GateModel(
         Set<Fingerprint> quiet = where(rare, it -> excused.contains(it) || !news.contains(it));
         holdToMute(now, question, quiet, rates, news, excused);
       }
+      Set<Fingerprint> quiet = where(group, it -> excused.contains(it) || !news.contains(it));
+      holdEachToMute(now, question, quiet, rates, news, excused);
     }
     for (Set<Fingerprint> merge : merges) {
       Set<Fingerprint> its = where(merge, ours.and(reported.or(unmuted)));
@@ -119,14 +122,78 @@ record GateModel(
       Set<Fingerprint> group,
       BiPredicate<ModelSeries, ModelRate> isNews,
       Set<Fingerprint> news) {
+    holdToLine(
+        now,
+        group,
+        some -> isNews.test(series(question, some, false), now.rate(some)) ? some : Set.of(),
+        news);
+  }
+
+  private void holdToLine(
+      Sent now,
+      Set<Fingerprint> group,
+      UnaryOperator<Set<Fingerprint>> accused,
+      Set<Fingerprint> news) {
     for (boolean withMuted : List.of(false, true)) {
       Set<Fingerprint> quiet =
           where(group, it -> !news.contains(it) && (withMuted || !isMuted(it)));
-      ModelRate rate = now.rate(quiet);
-      if (rate.failed() > 0 && isNews.test(series(question, quiet, false), rate)) {
-        news.addAll(where(quiet, it -> isMuted(it) == withMuted && now.failing.containsKey(it)));
+      if (now.rate(quiet).failed() > 0) {
+        news.addAll(
+            where(
+                accused.apply(quiet),
+                it -> isMuted(it) == withMuted && now.failing.containsKey(it)));
       }
     }
+  }
+
+  /** Beside the first seven nights since each was news, or the last seven. */
+  private Set<Fingerprint> risen(
+      Sent now, String question, Set<Fingerprint> group, boolean withWithheld) {
+    Function<Fingerprint, ModelSeries> own = it -> series(question, Set.of(it), withWithheld);
+    Set<Fingerprint> risen = risen(now, group, own.andThen(ModelSeries::firstWeek));
+    risen.addAll(risen(now, group, own.andThen(ModelSeries::lastWeek)));
+    return risen;
+  }
+
+  /** For each height, those that are so high, if they are too many and have surely changed. */
+  private static Set<Fingerprint> risen(
+      Sent now, Set<Fingerprint> group, Function<Fingerprint, ModelRate> before) {
+    Function<Fingerprint, ModelRate> rate = it -> now.rate(Set.of(it));
+    Function<Fingerprint, Double> chance = it -> rate.apply(it).chanceAt(before.apply(it).share());
+    Set<Fingerprint> above = where(group, it -> rate.apply(it).isFarAbove(before.apply(it)));
+    var risen = new HashSet<Fingerprint>();
+    for (Fingerprint least : above) {
+      double height = chance.apply(least);
+      Set<Fingerprint> high = where(above, it -> chance.apply(it) <= height);
+      double odds =
+          high.stream()
+              .mapToDouble(it -> rate.apply(it).oddsOfChangeFrom(before.apply(it)))
+              .reduce(1, (one, other) -> one * other);
+      if (group.size() > 1
+          && odds > 1000
+          && new ModelRate(high.size(), group.size()).chanceAt(height) < 0.001) {
+        risen.addAll(high);
+      }
+    }
+    return risen;
+  }
+
+  private void holdEachToMute(
+      Sent now,
+      String question,
+      Set<Fingerprint> prints,
+      Map<Fingerprint, ModelRate> mute,
+      Set<Fingerprint> news,
+      Set<Fingerprint> excused) {
+    Set<Fingerprint> surging = risen(now, question, prints, false);
+    surging.addAll(risen(now, question, prints, true));
+    surging.removeIf(it -> !now.rate(Set.of(it)).isFarAbove(mute.get(it)));
+    Set<Fingerprint> beyond = risen(now, prints, mute::get);
+    excused.removeAll(surging);
+    excused.removeAll(beyond);
+    news.addAll(surging);
+    news.addAll(
+        where(beyond, it -> !series(question, Set.of(it), false).hasOutgrown(mute.get(it))));
   }
 
   private void holdToMute(
@@ -155,11 +222,10 @@ record GateModel(
   private ModelSeries series(String question, Set<Fingerprint> prints, boolean withWithheld) {
     var series = new ModelSeries();
     for (Recorded night : nights) {
-      ModelRate rate =
-          night.batch.rate(
-              withWithheld && !night.open.contains(question)
-                  ? prints
-                  : where(prints, night::reports));
+      if (prints.stream().anyMatch(night.open::contains)) {
+        continue;
+      }
+      ModelRate rate = night.batch.rate(withWithheld ? prints : where(prints, night::reports));
       if (rate.failed() > 0) {
         boolean told = prints.stream().anyMatch(night.told::contains);
         series.addFailing(rate, told && (prints.size() == 1 || series.isNews(rate)));

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.gate.GateModel.Sent;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -81,6 +82,32 @@ class GateModelTest {
               assertThat(tried(history, worse)).as("%s, and then %s", where, worse).isOne();
             }
           });
+    }
+  }
+
+  /** Two bugs of one question, with twelve ways each, take turns at being the commoner. */
+  @Test
+  void bothHoldWhereBugsAreSpreadThinly() throws Exception {
+    for (long seed : LongStream.of(seeds()).filter(it -> it % 10 == 1).toArray()) {
+      var dice = new Random(seed);
+      var history = new SeededHistory();
+      for (int step = 0; step < 6; step++) {
+        int commoner = dice.nextInt(3);
+        var failing = new HashMap<Fingerprint, Integer>();
+        for (int way = 0; way < 24; way++) {
+          int count = way % 2 == commoner ? dice.nextInt(2, 6) : 1;
+          failing.put(new Fingerprint("x", "way " + way), count);
+        }
+        var batch = new Sent(100, true, "xy", Map.copyOf(failing));
+        String where = "seed %d, step %d: %s".formatted(seed, step, batch);
+        failing.replaceAll((_, count) -> count + dice.nextInt(2));
+        int worse = tried(history, new Sent(100, true, "xy", failing));
+        SeededHistory.Exits exits = history.gate("b" + step, batch, MAIN);
+        assertThat(exits.real()).as(where).isEqualTo(exits.model()).isLessThanOrEqualTo(worse);
+        if (dice.nextInt(5) == 0) {
+          history.mute(PRINTS.getFirst());
+        }
+      }
     }
   }
 

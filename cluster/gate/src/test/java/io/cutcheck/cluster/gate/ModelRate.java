@@ -53,6 +53,22 @@ record ModelRate(int failed, int runs) {
         < chance * (1 - 1e-9);
   }
 
+  /** Of so many failures or more. */
+  double chanceAt(double share) {
+    return IntStream.rangeClosed(failed, runs)
+        .mapToDouble(it -> Math.exp(logWays(runs, it)) * new ModelRate(it, runs).likelihood(share))
+        .sum();
+  }
+
+  double oddsOfChangeFrom(ModelRate other) {
+    ModelRate both = sum(List.of(this, other));
+    return likelihood(share()) * other.likelihood(other.share()) / both.likelihood(both.share());
+  }
+
+  private double likelihood(double share) {
+    return Math.pow(share, failed) * Math.pow(1 - share, runs - failed);
+  }
+
   private static double logWays(int among, int chosen) {
     return IntStream.range(0, chosen).mapToDouble(at -> Math.log((among - at) / (at + 1.0))).sum();
   }

@@ -35,6 +35,15 @@ final class ModelSeries {
     return now.failed() > 0 && (nights.isEmpty() || surges(now) || isBack(now));
   }
 
+  ModelRate firstWeek() {
+    return sum(nights.stream().skip(lastNews).limit(7).toList());
+  }
+
+  ModelRate lastWeek() {
+    ModelRate last = sum(nights.stream().skip(Math.max(lastNews, nights.size() - 7)).toList());
+    return nights.isEmpty() ? last : new ModelRate(Math.max(1, last.failed()), last.runs());
+  }
+
   boolean hasOutgrown(ModelRate mute) {
     return !nights.isEmpty()
         && nights.get(lastNews).isFarAbove(mute)

@@ -42,7 +42,11 @@ final class PlayedLine {
 
   /** As with {@code --base}. */
   Gate compare(BatchFailures batch) {
-    return Gate.of(batch, "main", nights, Optional.empty(), new KnownIssues(issues));
+    return Gate.of(
+        batch,
+        new RecordedLine("main", nights, List.of()),
+        Optional.empty(),
+        new KnownIssues(issues));
   }
 
   /** As with {@code --line}. */

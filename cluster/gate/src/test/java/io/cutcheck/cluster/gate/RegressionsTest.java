@@ -101,6 +101,28 @@ class RegressionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"40, false", "40, true", "90, false", "90, true"})
+  void orWhileOneFadesThatIsSpreadAsThinly(int fading, boolean isMuted) throws Exception {
+    gate(MAIN, 100, tenWaysAndOthers(1, fading));
+    if (isMuted) {
+      mute(0);
+    }
+
+    assertThat(gate(PULL, 100, tenWaysAndOthers(2, 0))).isZero();
+    assertThat(gate(new Baseline(null, null, "b1"), 100, tenWaysAndOthers(4, 0))).isOne();
+    assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
+    assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).as("once it is reported").isZero();
+  }
+
+  @Test
+  void evenIfTheSurgingOneWasMostlyFixed() throws Exception {
+    nights(7, 400, IntStream.generate(() -> 5).limit(20).toArray());
+    nights(7, 400, IntStream.range(0, 20).map(way -> way < 10 ? 1 : 5).toArray());
+
+    assertThat(gate(MAIN, 400, tenWaysAndOthers(4, 0))).isOne();
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 0", "10, 1"})
   void aRareBugIsBackInOneRunIfItHadPlainlyEnded(int cleanNights, int exit) throws Exception {
     for (int failing : List.of(1, 2, 2, 3, 4, 0, 1)) {
@@ -300,6 +322,20 @@ class RegressionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nightsOfOneNameThatFailForOneBugStillTellOfAnother(boolean isMuted) throws Exception {
+    gate(MAIN, 40, 20);
+    assertThat(List.of(attempt(1, 5), attempt(1, 5))).containsOnly(1);
+    if (isMuted) {
+      gate(PULL, 40, 1, 5);
+      mute(1);
+    }
+
+    assertThat(attempt(20, isMuted ? 5 : 0)).isOne();
+    assertThat(attempt(1, isMuted ? 5 : 0)).isZero();
+  }
+
+  @ParameterizedTest
   @CsvSource({"2, 0, false", "2, 4, false", "20, 4, false", "20, 4, true", "20, 203, false"})
   void aNarrowedQuestionDoesNotKeepTheWideOnesMute(int inPull, int nights, boolean isMutedAgain)
       throws Exception {
@@ -339,6 +375,34 @@ class RegressionsTest {
     }
 
     assertThat(gate(MAIN, 40, 40)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 2, 0, false", "2, 4, 1, false", "20, 2, 0, true", "2, 4, 1, true"})
+  void andThatOfTheFirstNightOnAnotherLineOrWording(
+      int first, int later, int exit, boolean isReworded) throws Exception {
+    gate(isReworded ? MAIN : RELEASE, 20, 20);
+    if (isReworded) {
+      played.use(PlayedCatalog.SUITE.replace("p.x", "p.x and p.y"));
+      gate(PULL, 20, 20);
+    }
+    mute(0);
+    assertThat(List.of(gate(MAIN, 20, first), gate(MAIN, 20, later))).containsOnly(0);
+    nights(ReadRecords.MOST_NIGHTS - 1, 2, 1);
+
+    assertThat(gate(PULL, 20, 11)).isEqualTo(exit);
+  }
+
+  @Test
+  void aLaterMuteDoesNotGoByWhatAnEarlierOneHadOnALine() throws Exception {
+    gate(RELEASE, 20, 20);
+    mute(0);
+    nights(2, 20, 1);
+    assertThat(gate(MAIN, 20, 20)).isOne();
+    oldMute(20, 20);
+    gate(MAIN, 20);
+
+    assertThat(gate(MAIN, 20, 20)).isZero();
   }
 
   @Test
@@ -388,11 +452,45 @@ class RegressionsTest {
   }
 
   @Test
-  void itsMutesAreHeldToWhatTheLineHadThen() throws Exception {
+  void itsNodesPassOnWhatANightWithholds() throws Exception {
+    gate(PULL, 2, 2);
+    mute(0);
+    String batch = batch(MAIN, 40, 2);
+    record(batch, inOldFields(batch, MAIN));
+
+    assertThat(List.of(gate(PULL, 40, 2), gate(PULL, 40, 40))).containsExactly(0, 1);
+  }
+
+  @Test
+  void whichStillExcusesNothing() throws Exception {
+    gate(PULL, 40, 20);
+    String batch = batch(MAIN, 40, 20);
+    record(batch, inOldFields(batch, new Baseline("main", null, "b1")));
+
+    assertThat(gate(MAIN, 40, 20)).isOne();
+  }
+
+  @Test
+  void whatANightWithholdsMayAlsoBeInAListOfItsOwn() throws Exception {
+    gate(PULL, 2, 2);
+    String batch = batch(MAIN, 40, 2);
+    ObjectNode json = inOldFields(batch, MAIN);
+    json.set("withheld", json.replace("failures", json.arrayNode()));
+    oldMute(2, 2);
+    record(batch, json);
+    assertThat(List.of(gate(PULL, 40, 2), gate(PULL, 40, 40))).containsExactly(0, 1);
+    issues.unmute(played.now(), "s", way(0).id());
+
+    assertThat(gate(PULL, 40, 2)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, ReadRecords.MOST_NIGHTS})
+  void itsMutesAreHeldToWhatTheLineHadThen(int nightsAgo) throws Exception {
     oldNight(true, 60, 12, 30);
     oldNight(false, 60, 12);
     oldMute(60, 60, 30);
-    nights(3, 60);
+    nights(nightsAgo, 60);
     assertThat(gate(PULL, 60, 12)).isZero();
     assertThat(gate(PULL, 60, 60)).as("a pull request's rate").isOne();
     assertThat(gate(PULL, 60, 12, 30)).as("a bug that was fixed").isOne();
@@ -427,6 +525,27 @@ class RegressionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void evenIfTheBatchOfItsNightIsDeleted(boolean hasBase) throws Exception {
+    Baseline other = hasBase ? PULL : Baseline.NONE;
+    gate(MAIN, 6, 5);
+    played.add("short", 3, "nn").gate("short", MAIN);
+    played.delete("b1");
+    played.delete("short");
+    gate(other, 6, 5);
+    for (int failing : List.of(0, 5)) {
+      gate(other, 6, failing);
+      assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("ongoing");
+    }
+    gate(MAIN, 6);
+    assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("gone");
+    played.delete("b5");
+    gate(other, 6);
+
+    assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("gone");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void theFirstWholeNightWithoutAnIssueSaysThatItIsGone(boolean hasSince) throws Exception {
     var baseline = new Baseline("main", null, hasSince ? "b1" : null);
     gate(MAIN, 10, 5);
@@ -441,10 +560,7 @@ class RegressionsTest {
   /** Records a night of main from the JSON that 3.0 wrote. All its failures are one issue. */
   private void oldNight(boolean news, int runs, int... failing) throws Exception {
     String batch = batch(MAIN, runs, failing);
-    ObjectNode json =
-        CatalogCodec.MAPPER.valueToTree(
-            played.batches.digests().report(batch, "s", MAIN, 0, "").night());
-    json.retain("batchId", "batch", "runs", "whole", "questions", "issueRuns");
+    ObjectNode json = inOldFields(batch, MAIN);
     var failures = json.putArray("failures");
     for (int at = 0; at < failing.length; at++) {
       failures.add(
@@ -454,6 +570,18 @@ class RegressionsTest {
               .put("runs", failing[at])
               .put("news", news));
     }
+    record(batch, json);
+  }
+
+  /** What is left of a gate's night once it has passed through a node of 3.0. */
+  private ObjectNode inOldFields(String batch, Baseline baseline) throws Exception {
+    ObjectNode json =
+        CatalogCodec.MAPPER.valueToTree(
+            played.batches.digests().report(batch, "s", baseline, 0, "").night());
+    return json.retain("batchId", "batch", "runs", "whole", "questions", "failures", "issueRuns");
+  }
+
+  private void record(String batch, ObjectNode json) throws Exception {
     played.batches.record(
         played.now(), batch, "s", CatalogCodec.MAPPER.treeToValue(json, Night.class));
   }
@@ -477,6 +605,11 @@ class RegressionsTest {
         .put("question", "x")
         .put("wording", wording)
         .put("key", way(way).key());
+  }
+
+  /** Ten ways with so many runs each, and others with one. */
+  private static int[] tenWaysAndOthers(int each, int others) {
+    return IntStream.range(0, 10 + others).map(way -> way < 10 ? each : 1).toArray();
   }
 
   private static Fingerprint way(int number) {

@@ -15,9 +15,10 @@ import java.util.stream.Stream;
  * What the gate reported for one batch and suite.
  *
  * @param whole whether the batch was not short
- * @param failures those that it failed on, or that the line's earlier nights excused
- * @param withheld those that only a mute, a merge or {@code --since} excused. They excuse nothing.
- *     It is null if 3.0 has written the night, whose failures may then have such ones too
+ * @param failures those that it {@linkplain #reported reports}, and those that it {@linkplain
+ *     Reported#asWithheld withholds}
+ * @param withheld more that it withholds. It is null if 3.0 has had a hand in the night, which may
+ *     then seem to report what was only excused
  * @param issueRuns by an issue's id, how many runs had any of its failures
  */
 public record Night(
@@ -29,6 +30,7 @@ public record Night(
     List<Reported> failures,
     List<Reported> withheld,
     Map<String, Integer> issueRuns) {
+  private static final String WITHHELD = "withheld ";
 
   /**
    * A question that the batch was asked.
@@ -74,6 +76,30 @@ public record Night(
       }
     }
 
+    /**
+     * Only a mute, a merge or {@code --since} has excused it, so it excuses nothing. That is marked
+     * in its wording: a node of 3.0 then keeps it and ignores it, where it would drop a field.
+     */
+    public Reported asWithheld() {
+      return worded(WITHHELD + wording);
+    }
+
+    private boolean isMarked() {
+      return wording.startsWith(WITHHELD);
+    }
+
+    private Reported unmarked() {
+      return isMarked() ? worded(wording.substring(WITHHELD.length())) : this;
+    }
+
+    private Reported worded(String other) {
+      return new Reported(question, other, key, fingerprint, issue, runs, news, run, suite);
+    }
+
+    private List<String> way() {
+      return List.of(question, wording, key);
+    }
+
     private Reported asNoNews() {
       return new Reported(question, wording, key, fingerprint, issue, runs, false, run, suite);
     }
@@ -93,20 +119,31 @@ public record Night(
     issueRuns = new TreeMap<>(Map.copyOf(issueRuns));
   }
 
+  /** The failures that it failed on, or that the line's earlier nights excused. */
+  public Stream<Reported> reported() {
+    return failures.stream().filter(it -> !it.isMarked());
+  }
+
   /** Its failures, reported or withheld. A repeated gate may have made one of them both. */
   public Stream<Reported> seen() {
-    return Stream.concat(failures.stream(), Stream.ofNullable(withheld).flatMap(List::stream));
+    return Stream.concat(reported(), unreported());
+  }
+
+  private Stream<Reported> unreported() {
+    return Stream.concat(
+        failures.stream().filter(Reported::isMarked).map(Reported::unmarked),
+        Stream.ofNullable(withheld).flatMap(List::stream));
   }
 
   /**
-   * As a batch sees it that is sent in its place. The failures of each question that it failed on
-   * are withheld, and no news, so that they say nothing. Of a night of 3.0, all are.
+   * As a batch sees it that is sent in its place. The failures that it failed on are withheld, and
+   * no news, so that they say nothing. Of a night of 3.0, all that it reports are.
    */
   Night asEarlierAttempt() {
-    Set<String> open =
-        failures.stream()
+    Set<List<String>> open =
+        reported()
             .filter(it -> it.news || withheld == null)
-            .map(Reported::question)
+            .map(Reported::way)
             .collect(Collectors.toSet());
     return new Night(
         batchId,
@@ -114,12 +151,10 @@ public record Night(
         runs,
         whole,
         questions,
-        failures.stream().filter(it -> !open.contains(it.question)).toList(),
+        reported().filter(it -> !open.contains(it.way())).toList(),
         Stream.concat(
-                seen().filter(it -> open.contains(it.question)).map(Reported::asNoNews),
-                Stream.ofNullable(withheld)
-                    .flatMap(List::stream)
-                    .filter(it -> !open.contains(it.question)))
+                seen().filter(it -> open.contains(it.way())).map(Reported::asNoNews),
+                unreported().filter(it -> !open.contains(it.way())))
             .toList(),
         issueRuns);
   }
@@ -140,7 +175,7 @@ public record Night(
   }
 
   private static List<Reported> union(List<Reported> first, List<Reported> second) {
-    return union(first, second, it -> List.of(it.question, it.wording, it.key), Reported::plus);
+    return union(first, second, Reported::way, Reported::plus);
   }
 
   private static <T> List<T> union(

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.batch.BatchTable;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Each line's nights of each suite, numbered in the order in which they were first recorded. */
@@ -56,6 +57,18 @@ public final class NightTable {
               isAttempt.compareAndSet(true, night.batch().equals(name) && numberOf(row) > expired);
               return isAttempt.get() ? night.asEarlierAttempt() : night;
             });
+  }
+
+  /** The names of those that have a night of the suite. */
+  public static Stream<String> lines(Rows rows, String suite) {
+    Key all = NIGHTS.key(suite);
+    Function<Key, Optional<String>> first =
+        from -> next(rows, from, all).map(row -> (String) row.key().parts().reversed().get(1));
+    return Stream.iterate(
+            first.apply(all),
+            Optional::isPresent,
+            last -> first.apply(NIGHTS.key(suite, last.get()).end()))
+        .map(Optional::get);
   }
 
   private static long numberOf(Row night) {

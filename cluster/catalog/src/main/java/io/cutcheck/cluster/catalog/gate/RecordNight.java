@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,11 +16,16 @@ import java.util.Optional;
  * number, or with null if that batch is gone or has no line.
  *
  * @param suite a bare name
+ * @param mutes what the line's earlier nights tell of mutes, and is not yet stored
  */
-public record RecordNight(Call call, String suite, Night night)
+public record RecordNight(Call call, String suite, Night night, List<MuteOnLine> mutes)
     implements Command<RecordNight.Recorded> {
   /** Where the night stands. */
   public record Recorded(String line, long night) {}
+
+  public RecordNight {
+    mutes = mutes == null ? List.of() : mutes;
+  }
 
   @Override
   public Recorded apply(Transaction tx) {
@@ -39,6 +45,7 @@ public record RecordNight(Call call, String suite, Night night)
             .seen()
             .collect(
                 groupingBy(Night.Reported::issue, mapping(Night.Reported::fingerprint, toList()))));
+    mutes.forEach(mute -> mute.store(tx, suite, line.get()));
     return new Recorded(line.get(), NightTable.record(tx, suite, line.get(), night));
   }
 }
