@@ -32,4 +32,5 @@ Model-reviewed, by somebody who wrote none of them. "Ran" is said where a test w
 | T13, expected failures | read | Two are in `open-bugs` again. `TreeImportTest` and `test_upgrade.py` have the fix of the third |
 | T14, `Api` repeats a 503 | read | **Open:** `LateCallsTest` notices a frequent wrong refusal, not a rare one |
 | T10 and T19 | read | **Open:** most meant differences take any value, the archive plays 40 histories, and `ArchitectureTest` names four classes |
-| T1 to T8, T15 to T18, T20 | neither | Not reviewed here |
+| T15, `MonthsOfNightsTest` | ran, by the author of the change | Both doubts were right. Rare regressions are [missed](bugs/rare-return-passes.md), which is why seed 9000 failed. The unsplit aim of one false alarm a month, and both of 3.0's bounds on them, [fail at every size](bugs/unchanged-code-fails-the-gate.md): there are 9 to 13. All these now run as expected failures, and none is skipped. On any seed, no new bug, surge or short night may pass, and 3.0's workload keeps 3.0's bounds on misses. The fitted bounds are unchanged, and apply to their own seeds alone. **Open:** nobody else has checked this |
+| T1 to T8, T16 to T18, T20 | neither | Not reviewed here |

@@ -14,7 +14,10 @@ Readers get the gravest of the gates that a batch remembers, so that no page is 
 
 ## Fix
 
-Open. None was tried: nothing tells a mistaken gate from a meant one.
+Open, and no change of the rule can end it. A pipeline that holds a night against the last release, and then against yesterday, makes the very same calls as the mistake and its correction. Its first gate has failed the build, so its page must stay red. `StoredGatesTest` requires that in `everyViewKnowsOfAStricterSince` and `oneGateTooManyTakesThePlaceOfTheLaxest`.
+To let a writer's gate clear those of readers would likewise show a pass for a reader's pipeline that failed.
+
+It takes a new call, by which a person withdraws a gate. Until then a mute clears the page, and no gate's exit code is affected.
 
 ## Test
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-7 of 963 regressions pass, 2 of them in three runs or more. So with those seeds the test still fails.
+7 of 963 regressions pass, 2 of them in three runs or more. All are returns.
 
 ## Cause
 
@@ -22,11 +22,29 @@ The first two are of a bug that was missed twice, in three runs or more. Some ot
 
 ## Fix
 
-Open. [Those that could be told](faint-return-passes.md) are fixed. To catch all, a fingerprint would have to fail the gate after every night without it. One that shows once a night on average does that on 23% of the nights. More runs a night make a fix plain sooner.
+Open. [Those with a plain absence](faint-return-passes.md) are fixed. No rule can tell all of the rest from unchanged code. Take nights of 20 runs with 1, 0, 0, 0 and 1 failures. After that first night, an untouched bug of one run in fifty gives just those counts 8.1% of the time, and may give the very same logs.
+
+I built these rules, and played each at 60 runs from seed 9000: 20 hard projects, with about 3,700 regressions, and five unchanged ones, with 1,800 gates.
+
+| a fingerprint is also back | missed | in three runs or more | unchanged code fails by chance |
+| --- | --- | --- | --- |
+| the present rule | 23 | 4 | 4.9% |
+| by the sum of those that joined it before its first absence | 22 | 4 | 4.9% |
+| the same, at a chance of 1 in 10 | 14 | 1 | 5.7% |
+| with 1 in 100 for every absence, however many it has had | 19 | 2 | 12% |
+| after its first absence, always | 11 | 1 | 11% |
+| at a chance of 1 in 10 | 6 | 1 | 16% |
+| after three nights without it | 3 | 1 | 58% |
+| after any night without it | 0 | 0 | 82% |
+
+Only the last ends the bug. Under it every flaky bug would have to be muted, and a mute excuses a return at its rate, so the same miss would come back. The others only move the limit, and none was taken. The third row is the cheapest; in the hard projects it raised the alarms by chance from 328 to 447.
+More runs a night make a fix plain sooner.
+
+Not tried: judging one bug's failures of several questions together. By a reading of the 23, about half would then be plain. But a night does not record which runs they shared, and a rare bug's ways are seldom one issue.
 
 ## Test
 
-`open-bugs/rare-return-passes`, which is expected to fail.
+`open-bugs/rare-return-passes` and `MonthsOfNightsTest.noReturnOfARareBugPasses`, which are expected to fail.
 
 ## Cost
 

@@ -14,11 +14,11 @@ By reading, and from a sample of the alarms: each chance holds for one compariso
 
 ## Fix
 
-Open. Dividing the chance among the windows would miss more surges, so I did not try it. Muting a flaky bug ends its alarms for being back.
+Open. Dividing the chance among the windows would miss more surges, so I did not try it. Muting a flaky bug ends its alarms for being back. But a mute's chance is also for each fingerprint: in a simulation with 50 of them, a third of unchanged batches went beyond a mute of seven nights, and with 200, three quarters.
 
 ## Test
 
-`MonthsOfNightsTest.unchangedCodeRaisesNoMoreAlarmsThanTheRuleAllows`, which is expected to fail, and then counts as skipped.
+`MonthsOfNightsTest.unchangedCodeRaisesNoMoreAlarmsThanTheRuleAllows`, and `oneGateAMonthCriesWolf` with 3.0's bounds. Both are expected to fail.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.view.issues.Fingerprint;
@@ -10,11 +10,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,16 +32,56 @@ import org.junit.jupiter.params.provider.ValueSource;
  * are counted apart. A <i>false alarm</i> is a gate that fails with no such bug. The rule asks for
  * those with a fingerprint that no night has had, and the history says exactly which they are.
  * Those for a returned bug's other fingerprints, which are indeed back, are counted apart from
- * those by chance. Their bounds are what these seeds once gave, and only keep them from rising: a
- * bug that takes some of another's runs does change that one's rate. Where no rate changes, the
- * bound follows from the rule. No return may be missed, however faint, after an absence that chance
- * explains less than once in 10,000 times. Try other seeds with {@code -Dseed=N -Dprojects=N}.
+ * those by chance. No return may be missed, however faint, after an absence that chance explains
+ * less than once in 10,000 times.
+ *
+ * <p>The aims that the gate meets must hold on any seed: try {@code -Dseed=N -Dprojects=N}. Those
+ * that it misses are expected to fail, on fixed seeds.
  */
 class MonthsOfNightsTest {
+  private static final String FALSE_ALARMS = "unchanged-code-fails-the-gate";
   private static final int MONTHS = 6;
   private static final int QUESTIONS = 10;
   private static final Set<String> SUITE =
       IntStream.range(0, QUESTIONS).mapToObj(at -> "q" + at).collect(Collectors.toSet());
+
+  private static final Map<Workload, Tally> PLAYED = new ConcurrentHashMap<>();
+
+  private enum Code {
+    UNCHANGED,
+    USUAL,
+    HARD
+  }
+
+  private record Workload(int runs, Code code, long seed, int projects) {
+    static Tally onAnySeeds(int runs, Code code) {
+      return new Workload(runs, code, Long.getLong("seed", 1), Integer.getInteger("projects", 4))
+          .tally();
+    }
+
+    static Tally onFixedSeeds(int runs, Code code) {
+      return new Workload(runs, code, 1, 4).tally();
+    }
+
+    Tally tally() {
+      return PLAYED.computeIfAbsent(this, Workload::play);
+    }
+
+    private Tally play() {
+      var tally = new Tally();
+      tally.months = MONTHS * projects;
+      for (int at = 0; at < projects; at++) {
+        var project = new Project(seed + at, runs, code == Code.HARD, tally);
+        if (code == Code.UNCHANGED) {
+          project.playUnchanged();
+        } else {
+          project.play();
+        }
+      }
+      System.out.println(this + ": " + tally);
+      return tally;
+    }
+  }
 
   /** It tips its question in several ways, each half as common as the one before. */
   private record Bug(int number, int question, int alsoFails, double rate) {
@@ -56,9 +99,11 @@ class MonthsOfNightsTest {
   }
 
   private static final class Tally {
+    private int months;
     private int regressions;
     private int misses;
     private int faint;
+    private int missedReturns;
     private int gates;
     private int falseAlarms;
     private double allowance;
@@ -67,6 +112,24 @@ class MonthsOfNightsTest {
     private int returnedWays;
     private int shortNights;
     private int shortPassed;
+
+    @Override
+    public String toString() {
+      return """
+      %d gates; of %d regressions %d missed and %d more in under three runs; %d false alarms by \
+      chance, %d for new ways and %d for returned ones; %d of %d short nights passed\
+      """
+          .formatted(
+              gates,
+              regressions,
+              misses,
+              faint,
+              falseAlarms,
+              newWays,
+              returnedWays,
+              shortPassed,
+              shortNights);
+    }
   }
 
   private static final class Project {
@@ -197,6 +260,8 @@ class MonthsOfNightsTest {
             gate.answer().prints().stream().filter(print -> Bug.causing(print) == bug).toList();
         assertThat(its).allMatch(print -> chanceOfAbsence(print, gate) > 0.0001);
         boolean isFaint = gate.tonight().runs().runsOf(its).cardinality() < 3;
+        boolean isReturn = bug >= flaky.size() && everHad.containsAll(its);
+        tally.missedReturns += isReturn ? 1 : 0;
         tally.faint += isFaint ? 1 : 0;
         tally.misses += isFaint ? 0 : 1;
       }
@@ -283,57 +348,77 @@ class MonthsOfNightsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, false, 3.4", "60, false, 3.8", "300, false, 5.1", "60, true, 3.2"})
-  void noRegressionIsMissedAndFewNightsCryWolf(int runs, boolean isHard, double byChance) {
-    long seed = Long.getLong("seed", 1);
-    int projects = Integer.getInteger("projects", 4);
-    var tally = new Tally();
-    for (int project = 0; project < projects; project++) {
-      new Project(seed + project, runs, isHard, tally).play();
-    }
-    int months = MONTHS * projects;
-    String found =
-        """
-        %d runs a night, %d months from seed %d, %d gates: of %d regressions %d missed and %d more \
-        in under three runs; %d false alarms by chance, %d for new ways and %d for returned ones; \
-        %d of %d short nights passed\
-        """
-            .formatted(
-                runs,
-                months,
-                seed,
-                tally.gates,
-                tally.regressions,
-                tally.misses,
-                tally.faint,
-                tally.falseAlarms,
-                tally.newWays,
-                tally.returnedWays,
-                tally.shortPassed,
-                tally.shortNights);
-    System.out.println(found);
-    assertThat(tally.regressions).as(found).isGreaterThan(10 * months);
-    assertThat(tally.misses).as(found).isZero();
-    assertThat(tally.faint).as(found).isLessThan(tally.regressions / 100);
-    assertThat(tally.shortPassed).as(found).isZero();
-    assertThat(tally.falseAlarms).as(found).isLessThanOrEqualTo((int) (byChance * months));
-    assertThat(tally.newWays).as(found).isEqualTo(tally.expectedNewWays);
-    assertThat(tally.returnedWays).as(found).isLessThanOrEqualTo(tally.gates / 100);
+  @CsvSource({"30, USUAL", "60, USUAL", "300, USUAL", "60, HARD"})
+  void noNewBugSurgeOrShortNightPasses(int runs, Code code) {
+    Tally tally = Workload.onAnySeeds(runs, code);
+
+    assertThat(tally.regressions).isGreaterThan(10 * tally.months);
+    assertThat(tally.misses + tally.faint).isEqualTo(tally.missedReturns);
+    assertThat(tally.shortPassed).isZero();
+    assertThat(tally.newWays).isEqualTo(tally.expectedNewWays);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 300})
+  void norTheReturnOfABugThatStrikesAQuarterOfTheRuns(int runs) {
+    Tally tally = Workload.onAnySeeds(runs, Code.USUAL);
+
+    assertThat(tally.misses).isZero();
+    assertThat(tally.faint).isLessThan(tally.regressions / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 300})
+  void unchangedCodeHasNothingThatReturns(int runs) {
+    assertThat(Workload.onAnySeeds(runs, Code.UNCHANGED).returnedWays).isZero();
+  }
+
+  /** These are no aims, but what these seeds gave. They keep the open bugs from getting worse. */
+  @ParameterizedTest
+  @CsvSource({"30, USUAL, 3.4", "60, USUAL, 3.8", "300, USUAL, 5.1", "60, HARD, 3.2"})
+  void theFixedSeedsFareNoWorseThanTheyDid(int runs, Code code, double byChance) {
+    Tally tally = Workload.onFixedSeeds(runs, code);
+
+    assertThat(tally.misses).isZero();
+    assertThat(tally.faint).isLessThan(tally.regressions / 100);
+    assertThat(tally.falseAlarms).isLessThanOrEqualTo((int) (byChance * tally.months));
+    assertThat(tally.returnedWays).isLessThanOrEqualTo(tally.gates / 100);
+  }
+
+  @Test
+  void noReturnOfARareBugPasses() {
+    Tally tally = new Workload(60, Code.HARD, 9000, 5).tally();
+
+    expectToFail("rare-return-passes", () -> assertThat(tally.misses + tally.faint).isZero());
+    expectToFail("rare-return-passes", () -> assertThat(tally.misses).isZero());
+  }
+
+  /** The first aim is the original one, and the other two are the parts that 3.0 met. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 60, 300})
+  void oneGateAMonthCriesWolf(int runs) {
+    Tally tally = Workload.onFixedSeeds(runs, Code.USUAL);
+    int byChance = tally.falseAlarms + tally.returnedWays;
+
+    expectToFail(
+        FALSE_ALARMS, () -> assertThat(byChance + tally.newWays).isLessThanOrEqualTo(tally.months));
+    expectToFail(FALSE_ALARMS, () -> assertThat(byChance).isLessThanOrEqualTo(tally.months));
+    expectToFail(
+        FALSE_ALARMS, () -> assertThat(tally.newWays).isLessThanOrEqualTo(tally.gates / 30));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {30, 60, 300})
   void unchangedCodeRaisesNoMoreAlarmsThanTheRuleAllows(int runs) {
-    var tally = new Tally();
-    for (int project = 0; project < Integer.getInteger("projects", 4); project++) {
-      new Project(Long.getLong("seed", 1) + project, runs, false, tally).playUnchanged();
-    }
+    Tally tally = Workload.onFixedSeeds(runs, Code.UNCHANGED);
 
-    System.out.printf(
-        "%d runs a night, unchanged: %d of %d gates failed by chance; %.0f may%n",
-        runs, tally.falseAlarms, tally.gates, tally.allowance);
-    assertThat(tally.returnedWays).isZero();
-    // Expected to fail: journal/bugs/unchanged-code-fails-the-gate.md.
-    assumeThat(tally.falseAlarms).isLessThanOrEqualTo((int) tally.allowance);
+    expectToFail(
+        FALSE_ALARMS,
+        () -> assertThat(tally.falseAlarms).isLessThanOrEqualTo((int) tally.allowance));
+  }
+
+  private static void expectToFail(String bug, Runnable aim) {
+    assertThatThrownBy(aim::run, "an aim of journal/bugs/%s.md is met; assert it plainly", bug)
+        .isInstanceOf(AssertionError.class);
   }
 }
