@@ -3,10 +3,13 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.cluster.CountAbsent;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.NodePromises;
+import io.cutcheck.cluster.catalog.cluster.NodePromises.Flag;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +55,7 @@ final class ClusterTerms {
   private final Map<Member, Flags> answers = new ConcurrentHashMap<>();
   private final Semaphore changes = new Semaphore(0);
   private volatile String promisedTo;
+  private volatile String declaredTo;
   private volatile Terms draft = Terms.NONE;
   private List<Promise> reported = List.of();
 
@@ -148,6 +153,15 @@ final class ClusterTerms {
 
   private void record(Terms known) throws IOException {
     Terms recorded = known;
+    // A keeper of 3.0 does not know the command.
+    if (!known.storeId().isEmpty()
+        && !known.storeId().equals(declaredTo)
+        && peers.all().stream().noneMatch(node -> node.formatLevel() == FormatLevel.FIRST)) {
+      var promises =
+          new NodePromises(own.copies(), own.retentionMillis(), own.passedRetentionMillis());
+      catalog.execute(new NodePromises.Declare(peers.self().id(), promises));
+      declaredTo = known.storeId();
+    }
     askAsNeeded(recorded);
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       Terms revised = revised(recorded);
@@ -185,15 +199,31 @@ final class ClusterTerms {
 
   private Terms withFlags(Terms terms, String node, Flags flags) {
     return terms.withPromises(
-        Promises.revised(terms.copies(), node, flags.copies(), peers, _ -> 0),
+        Promises.revised(terms.copies(), node, flags.copies(), peers, _ -> 0, backing(Flag.COPIES)),
         Promises.revised(
-            terms.retentionMillis(), node, flags.retentionMillis(), peers, this::absentWithin),
+            terms.retentionMillis(),
+            node,
+            flags.retentionMillis(),
+            peers,
+            this::absentWithin,
+            backing(Flag.RETENTION)),
         Promises.revised(
             terms.passedRetentionMillis(),
             node,
             flags.passedRetentionMillis(),
             peers,
-            this::absentWithin));
+            this::absentWithin,
+            backing(Flag.PASSED_RETENTION)));
+  }
+
+  private LongFunction<NodePromises.Backing> backing(Flag flag) {
+    return value -> {
+      try {
+        return catalog.read(new NodePromises.ReadBacking(flag, value));
+      } catch (Unavailable _) {
+        return new NodePromises.Backing(null, true);
+      }
+    };
   }
 
   /** What a node acknowledged before that has had its time. If nobody can tell, they are many. */

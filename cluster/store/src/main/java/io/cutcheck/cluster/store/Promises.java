@@ -1,12 +1,13 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.catalog.cluster.NodePromises;
 import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
 import io.cutcheck.cluster.peer.Peers;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -17,7 +18,6 @@ import java.util.function.LongUnaryOperator;
 final class Promises {
   private static final int MOST_NAMED = 5;
   private static final int MOST_WITHDRAWN = 1000;
-  private static final Duration A_RESTART = Duration.ofMinutes(1);
 
   private Promises() {}
 
@@ -26,9 +26,15 @@ final class Promises {
    *
    * @param absent for a higher value, how many absent nodes may have promised it. It counts where a
    *     promise has had more nodes than it can name
+   * @param backing for a higher value, who still stands by it, named or not
    */
   static List<Promise> revised(
-      List<Promise> promises, String node, long value, Peers peers, LongUnaryOperator absent) {
+      List<Promise> promises,
+      String node,
+      long value,
+      Peers peers,
+      LongUnaryOperator absent,
+      LongFunction<NodePromises.Backing> backing) {
     long former =
         promises.stream()
             .filter(p -> p.nodes().contains(node))
@@ -49,11 +55,9 @@ final class Promises {
           && (nodes.size() < MOST_NAMED || dropOneThatIsAway(nodes, peers))) {
         nodes.add(node);
       }
+      boolean mayHaveUnnamed = promise.nodes().size() + promise.withdrawn().size() >= MOST_NAMED;
       long away =
-          promise.value() > value
-                  && promise.nodes().size() + promise.withdrawn().size() >= MOST_NAMED
-              ? absent.applyAsLong(promise.value())
-              : 0;
+          promise.value() > value && mayHaveUnnamed ? absent.applyAsLong(promise.value()) : 0;
       if (promise.value() <= value) {
         withdrawn.remove(node);
       } else if (promise.value() <= former
@@ -63,7 +67,15 @@ final class Promises {
       boolean outvoted =
           withdrawn.size() > nodes.size()
               && nodes.stream().noneMatch(it -> it.equals(node) || isAbout(it, peers));
-      if (!nodes.isEmpty() && !outvoted || away >= Math.max(1, withdrawn.size())) {
+      boolean binds = !nodes.isEmpty() && !outvoted;
+      if (!binds && promise.value() > value && mayHaveUnnamed) {
+        NodePromises.Backing left = backing.apply(promise.value());
+        binds = left.anyUntold() || left.node() != null;
+        if (left.node() != null && !left.node().equals(node)) {
+          nodes.add(left.node());
+        }
+      }
+      if (binds || away >= Math.max(1, withdrawn.size())) {
         revised.add(new Promise(promise.value(), List.copyOf(nodes), List.copyOf(withdrawn)));
       }
     }
@@ -71,7 +83,7 @@ final class Promises {
   }
 
   private static boolean isAbout(String node, Peers peers) {
-    return peers.find(node).isPresent() || peers.leftWithin(node, A_RESTART);
+    return peers.find(node).isPresent() || peers.leftWithin(node, NodePromises.A_RESTART);
   }
 
   private static boolean dropOneThatIsAway(Set<String> nodes, Peers peers) {

@@ -89,6 +89,31 @@ class ClusterTermsTest {
         });
   }
 
+  /** A promise names only five. The session of the sixth outlasts the others' restart. */
+  @Test
+  void fiveNodesLowerNothingForASixthThatIsOnlyRestarting() {
+    play(
+        Medium.DISKS,
+        (cluster, stores, run) -> {
+          cluster.keepers().recordMembersOf(cluster.zooKeeper());
+          for (String id : List.of("n3", "n4", "n5")) {
+            start(cluster, stores, id, 3, LONG);
+          }
+          stores.sleep(60);
+          cluster.node("n5").kill();
+          for (String id : List.of("n0", "n1", "n2", "n3", "n4")) {
+            stores.start(id, "", id, new StoreSettings(1, SHORT, Duration.ofSeconds(10), 0));
+          }
+          stores.sleep(40);
+          assertThat(run.row()).isPresent();
+          assertThat(replicasOfANewRun(cluster, stores, "later")).hasSize(3);
+
+          start(cluster, stores, "n5", 1, SHORT);
+          stores.sleep(20);
+          assertThat(run.row()).isEmpty();
+        });
+  }
+
   @Test
   void aNodeThatIsAloneSaysSoBeforeItReadsARun() {
     play(

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
+import java.time.Duration;
 import java.util.Set;
 
 /** How many nodes have left within that time, and have neither returned nor been drained. */
@@ -15,6 +16,12 @@ public record CountAbsent(long withinMillis) implements Query<Long> {
 
   static void noteLeaving(Transaction tx, String node) {
     LEFT.put(tx, ClusterState.clock(tx), node);
+  }
+
+  static boolean hasLeftWithin(Rows rows, String node, Duration time) {
+    return LEFT.get(rows, node)
+        .filter(at -> at >= ClusterState.clock(rows) - time.toMillis())
+        .isPresent();
   }
 
   @Override
