@@ -18,7 +18,7 @@ If there is no older catalog to upgrade, it also lists the bucket's `runs/`. A f
 
 ## Test
 
-`RebuildTest.blankNodesFoundNoClusterOnABucketThatHasOnlyRunsLeft`.
+`RebuildTest.blankNodesFoundNoClusterOnABucketThatHasOnlyRunsLeft`. Three real nodes were started twice on such a bucket, and polled from their first moment. Every answer was 503.
 
 ## Cost
 

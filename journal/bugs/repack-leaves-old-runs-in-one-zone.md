@@ -22,4 +22,5 @@ It waits while the members are in one zone and an undrained node is in another. 
 
 ## Cost
 
-A deleted run's bytes stay in its pack until a second zone is back, or the absent nodes are drained.
+A deleted run's bytes stay in its pack until a second zone is back, or the absent nodes are drained. That breaks P116, and `SpreadTest.aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft` is expected to fail.
+Not yet tried: write the pack again at once, and have the other zones keep the old one until the new one has reached them.

@@ -14,12 +14,12 @@ A run's logs went between the backup and the copy of `store`. Under a new id its
 
 ## Fix
 
-Open. No change of the code was tried: an id that is gone looks like a node that is down with the only copy. The runbook now says to drain the old ids, which ended it on real nodes.
+`store/ids` has the ids under which that folder has served (`FormerIds`). A replica whose store a member has is not waited for. A clone forgets an id once that node has answered it.
 
 ## Test
 
-`open-bugs/restore-on-new-names-never-loses-a-run`, which is expected to fail.
+`RenamedDisksTest.logsThatNoRenamedDiskHasAreLostOnceEachOfThoseIsBack`, which failed before, and `aCloneOfADiskDoesNotAnswerForANodeThatHasRunSince`.
 
 ## Cost
 
-None.
+A copy that was taken under 3.0 has no such file, so its old id must still be drained.

@@ -64,6 +64,7 @@ final class DiskSweeper {
 
   /** A large disk is swept less often, so the catalog's load is about the same at any size. */
   void start(Duration longestRest) {
+    disk.formerIds().start(views.peers(), tasks);
     tasks.repeat(
         "sweep",
         Duration.ofSeconds(1),

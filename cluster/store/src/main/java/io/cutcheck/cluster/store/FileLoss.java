@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides what becomes of a file that no replica has confirmed. It is lost only if every replica
- * has denied it for a while, or was drained while it was down, and every other member denies it
- * too. For a report whose logs are in reach, a majority will do.
+ * has denied it for a while, was drained while it was down, or is a member under another id, and
+ * every other member denies it too. For a report whose logs are in reach, a majority will do.
  */
 record FileLoss(
     Catalog catalog, Holders holders, RepairQueue repairs, Repacker packs, BackgroundTasks tasks) {
@@ -60,13 +60,17 @@ record FileLoss(
     if (!peers.leftButAnswering(row.replicas()).isEmpty()) {
       return new Found(List.of());
     }
-    long without =
-        row.replicas().stream()
-            .filter(
-                node ->
-                    probe.denying().contains(node)
-                        || view.drain().givenUp().contains(node) && peers.find(node).isEmpty())
-            .count();
+    int without = 0;
+    boolean anyDenies = !probe.denying().isEmpty();
+    for (String node : row.replicas()) {
+      boolean away = peers.find(node).isEmpty();
+      if (probe.denying().contains(node) || away && view.drain().givenUp().contains(node)) {
+        without++;
+      } else if (away && holders.disk().formerIds().hasHeir(node, peers, tasks)) {
+        without++; // The heir is asked below, with all members.
+        anyDenies = true;
+      }
+    }
     // A report need not wait for replicas that may never return, as after a restore.
     long missed =
         row.replicas().stream()
@@ -80,9 +84,7 @@ record FileLoss(
     boolean allAnswered = probe.denying().size() == peers.live(row.replicas()).size();
     boolean denied = without == row.replicas().size() || recomputable && allAnswered;
     Duration patience =
-        recomputable
-            ? PATIENCE_IF_RECOMPUTABLE
-            : probe.denying().isEmpty() ? PATIENCE_IF_GIVEN_UP : PATIENCE;
+        recomputable ? PATIENCE_IF_RECOMPUTABLE : anyDenies ? PATIENCE : PATIENCE_IF_GIVEN_UP;
     // Replicas that are away may never return, as after a restore under other names.
     if (allAnswered && !recomputable && packs.salvage(row)) {
       return new Lost();

@@ -35,6 +35,7 @@ final class LocalReplicas implements Remover.Place {
   private final RunFolders folders;
   private final SetAsideFolder setAside;
   private final DiskMark mark;
+  private final FormerIds formerIds;
   private final FileStamps stamps = new FileStamps();
 
   /** They stay until a sound copy replaces them, or they are removed. */
@@ -49,6 +50,7 @@ final class LocalReplicas implements Remover.Place {
     this.clock = clock;
     folders = new RunFolders(store, clock);
     setAside = new SetAsideFolder(store);
+    formerIds = new FormerIds(store);
     mark = new DiskMark(store, folders, setAside);
   }
 
@@ -62,6 +64,10 @@ final class LocalReplicas implements Remover.Place {
 
   DiskMark mark() {
     return mark;
+  }
+
+  FormerIds formerIds() {
+    return formerIds;
   }
 
   FileStamps stamps() {

@@ -22,6 +22,7 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
   List<PeerEndpoint> all() {
     return List.of(
         survey.terms().endpoint(),
+        holders.disk().formerIds().endpoint(),
         new SiblingFiles(holders.peers(), holders.disk()).endpoint(),
         PeerEndpoint.get(ReplicaFetcher.FILES + "{run}/{file}", this::file),
         PeerEndpoint.get(ReplicaFetcher.SLICES + "{run}/{file}", this::slice),

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -215,6 +216,59 @@ class RenamedDisksTest {
           stores.sleep(180);
 
           assertThat(run.check(check).report()).isNull();
+        });
+  }
+
+  @Test
+  void logsThatNoRenamedDiskHasAreLostOnceEachOfThoseIsBack() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        SimulatedStores.FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          stores.sleep(5);
+          List<String> old = stopAll(cluster);
+          for (String node : old) {
+            Files.delete(stores.folderOf(node).resolve(run.logsFile().name()));
+          }
+          startRenamed(old.subList(0, 2), stores);
+          stores.sleep(600);
+          assertThat(run.row().orElseThrow().isLost()).isFalse();
+
+          startRenamed(old.subList(2, 3), stores);
+          stores.sleep(600);
+          assertThat(run.row().orElseThrow().isLost()).isTrue();
+        });
+  }
+
+  @Test
+  void aCloneOfADiskDoesNotAnswerForANodeThatHasRunSince() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        3,
+        SimulatedStores.FORTNIGHT,
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          stores.start("clone");
+          stores.sleep(5);
+          cluster.node("clone").kill();
+          Files.copy(
+              stores.folderOf("n2").resolve("ids"),
+              stores.folderOf("clone").resolve("ids"),
+              StandardCopyOption.REPLACE_EXISTING);
+          stores.start("clone");
+          stores.sleep(30);
+
+          cluster.node("n2").kill();
+          for (String node : List.of("n0", "n1")) {
+            Files.delete(stores.folderOf(node).resolve(run.logsFile().name()));
+          }
+          stores.sleep(900);
+
+          assertThat(run.row().orElseThrow().isLost()).isFalse();
         });
   }
 

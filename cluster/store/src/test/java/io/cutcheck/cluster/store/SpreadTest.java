@@ -2,6 +2,7 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.call.Call;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -312,6 +314,26 @@ class SpreadTest {
 
           run.assertReadable();
         });
+  }
+
+  @Test
+  void aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft() {
+    var stayed = new AtomicBoolean();
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
+          String pack = runs.getLast().logsFile().name();
+          stores.sleep(2);
+          for (String id : List.of("b0", "b1", "c0", "c1")) {
+            cluster.node(id).kill();
+          }
+          runs.getFirst().delete();
+          stores.sleep(90);
+          stayed.compareAndSet(false, pack.equals(runs.getLast().logsFile().name()));
+        });
+    // Expected to fail: journal/bugs/repack-leaves-old-runs-in-one-zone.md.
+    assumeThat(stayed.get()).isFalse();
   }
 
   @Test
