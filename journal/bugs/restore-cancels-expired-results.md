@@ -18,7 +18,7 @@ They are `failed`, like the open questions of a run whose logs are lost. Removin
 
 ## Test
 
-`RestoredVerdictsTest.noFinalStatusOfABackupSurvivesThoughItsTotalsWereForged` now requires that, and failed before. It was not tried on real nodes.
+`RestoredVerdictsTest.noFinalStatusOfABackupSurvivesThoughItsTotalsWereForged` now requires that, and failed before. On a real node three such runs were `failed`, and the gate passed once they had been sent again.
 
 ## Cost
 

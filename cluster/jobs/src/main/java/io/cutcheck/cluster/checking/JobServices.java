@@ -68,8 +68,7 @@ public record JobServices(
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), processor, clock);
     var stages = new StageTimes(metrics, clock);
-    // Cached traces are softly held: they give way to checks, so they need no share of their own.
-    var loader = new TraceLoader(store, settings.memoryBytes() / 7);
+    var loader = new TraceLoader(store, settings.memoryBytes(), Runtime.getRuntime().maxMemory());
     var suites = new SuiteCache(catalog);
     var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
     var dispatcher = new AtomicReference<JobDispatcher>();

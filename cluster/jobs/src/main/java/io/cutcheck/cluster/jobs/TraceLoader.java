@@ -3,6 +3,7 @@ package io.cutcheck.cluster.jobs;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
@@ -40,10 +41,20 @@ public final class TraceLoader {
   }
 
   private final RunStore store;
+  private final long memoryBytes;
+  private final long mostBytes;
   private final Cache<Blob, Trace> cache;
 
-  public TraceLoader(RunStore store, long cacheBytes) {
+  /**
+   * @param memoryBytes the node's {@code --memory}
+   */
+  public TraceLoader(RunStore store, long memoryBytes, long heapBytes) {
     this.store = store;
+    this.memoryBytes = memoryBytes;
+    // A stored run stays readable if only the option is lowered.
+    mostBytes = Math.max(memoryBytes, heapBytes / 4 * 3);
+    // Cached traces are softly held: they give way to checks, so they need no share of their own.
+    long cacheBytes = memoryBytes / 7;
     this.cache =
         Caffeine.newBuilder()
             .softValues()
@@ -85,8 +96,24 @@ public final class TraceLoader {
         + QuestionMemory.of(question, run.facts().processes());
   }
 
-  /** For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached. */
+  /** Whether the run fits so well that this node may work on it when it does not have to. */
+  public boolean fitsWithEase(RunFacts run) {
+    long checking = memoryToCheck(run.memoryBytes(), run.events(), 1);
+    return Math.max(run.leastMemoryBytes(), checking) <= memoryBytes;
+  }
+
+  /**
+   * For a caller that has a permit for the memory. Only what it asks to {@code keep} is cached.
+   *
+   * @throws Unavailable if the run was measured to be too large for this node
+   */
   public Trace load(RunRow run, boolean keep) throws IOException {
+    long needed = Math.max(run.facts().memoryBytes(), run.facts().readingBytes());
+    if (needed > mostBytes) {
+      throw new Unavailable(
+          "%s needs %d MiB, and this node has %d; it takes a node with a larger heap"
+              .formatted(run.name(), needed >> 20, mostBytes >> 20));
+    }
     Trace trace = cache.getIfPresent(storedLogs(run).blob());
     if (trace == null) {
       trace = read(run, source -> Traces.read(source, ADMITTED));

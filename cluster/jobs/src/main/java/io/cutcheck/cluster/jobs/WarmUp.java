@@ -117,7 +117,9 @@ public final class WarmUp {
     Iterator<Long> lengths = catalog.readRecent(new QueueQueries.Lengths(nodes)).iterator();
     for (String node : nodes.stream().filter(_ -> lengths.next() > 0).toList()) {
       for (JobRecord job : catalog.readRecent(new SuiteJobs(node))) {
-        if (isLarge(job.run().facts()) && isHarmless(job.claim())) {
+        if (isLarge(job.run().facts())
+            && loader.fitsWithEase(job.run().facts())
+            && isHarmless(job.claim())) {
           return Optional.of(new Rehearsal(job.run(), suites.of(job)));
         }
       }
@@ -160,7 +162,7 @@ public final class WarmUp {
       permit.requireAdmission(LONGEST_FOR_MEMORY);
       WorkerThread.call(permit, timeIsUp, () -> askAll(job, permit));
       return true;
-    } catch (IOException | CancellationException e) {
+    } catch (IOException | CancellationException | OutOfMemoryError e) {
       LOG.debug("a rehearsal was cut short", e);
       return false;
     }

@@ -122,6 +122,10 @@ public final class SearchService {
     try {
       RunRow run = catalog.readRecent(new FindRun(invitation.run())).orElse(null);
       if (run != null && !run.isLost() && run.logs().blob().equals(invitation.trace())) {
+        if (!loader.fitsWithEase(run.facts())) {
+          foreignKey = mine.key();
+          return;
+        }
         long memory = TraceLoader.memoryToCheck(run);
         try (Permit permit = scheduler.request(WorkClass.SPARE, memory, 0)) {
           if (permit.awaitAdmission(Duration.ZERO)) {
@@ -129,6 +133,9 @@ public final class SearchService {
           }
         } catch (CancellationException e) {
           LOG.debug("help with a search of {} has ended early", run.name());
+        } catch (OutOfMemoryError e) {
+          foreignKey = mine.key();
+          LOG.warn("a search of {} is too large for this node to help with", run.name());
         }
       }
     } finally {
