@@ -13,18 +13,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /** The lines of a log among other text, as in a program's output with a banner or with prefixes. */
 final class EmbeddedLines {
-  static final int MOST_OTHER_BYTES = 4 << 20;
   private static final int MOST_KEPT_LINES = 1 << 16;
   private static final Pattern FIRST_SEQ = Pattern.compile("\"seq\"\\s*:\\s*1\\b");
 
   private final Set<String> seen = new HashSet<>();
-  private final Set<String> variables = new HashSet<>();
+  private final Predicate<List<String>> runHasAny;
 
   /** By their hashes, how often the text has lines that no log has been found to have. */
   private final Map<Long, Integer> unmatched = new HashMap<>();
@@ -34,7 +34,8 @@ final class EmbeddedLines {
 
   private long count;
   private boolean tooManyToKeep;
-  private boolean showsALog;
+  private boolean hasFormOfALog;
+  private boolean setsVariableOfRun;
   private boolean hasFirstLine;
   private boolean hasBareLine;
 
@@ -45,17 +46,20 @@ final class EmbeddedLines {
   private boolean lacksAStart;
   private int logsWithLines;
 
-  private EmbeddedLines() {}
+  private EmbeddedLines(Predicate<List<String>> runHasAny) {
+    this.runHasAny = runHasAny;
+  }
 
-  /** Stops early if the text's start shows no log. Other text may be cut off, as by a crash. */
-  static EmbeddedLines ofText(InputStream plain) {
-    var lines = new EmbeddedLines();
+  /**
+   * Reads all of the text, which may be cut off, as by a crash.
+   *
+   * @param runHasAny whether the run's logs have any of some variables
+   */
+  static EmbeddedLines ofText(InputStream plain, Predicate<List<String>> runHasAny) {
+    var lines = new EmbeddedLines(runHasAny);
     var splitter = new Splitter(lines::add);
     try {
-      boolean more = true;
-      while (more && (lines.showsALog || splitter.bytesRead < MOST_OTHER_BYTES)) {
-        more = splitter.readSome(plain);
-      }
+      splitter.read(plain);
     } catch (IOException _) {
       splitter.endLine();
     }
@@ -63,21 +67,12 @@ final class EmbeddedLines {
   }
 
   boolean showALog() {
-    return showsALog;
+    return hasFormOfALog || setsVariableOfRun;
   }
 
   /** Whether they may be all that a process logged, and not only an excerpt. */
   boolean mayBeAWholeLog() {
     return hasFirstLine && (hasBareLine || count > 1);
-  }
-
-  /** Whether they do nothing but set a few {@link #variables}, as a request's body may. */
-  boolean onlySet() {
-    return seen.equals(Set.of("set")) && variables.size() < MOST_KEPT_LINES;
-  }
-
-  List<String> variables() {
-    return List.copyOf(variables);
   }
 
   /** Strikes out the lines of one log, given their {@link #hash hashes} in order. */
@@ -86,11 +81,7 @@ final class EmbeddedLines {
   }
 
   static void hash(InputStream log, LongConsumer hashes) throws IOException {
-    var splitter = new Splitter(line -> hashes.accept(line.hash()));
-    boolean more = true;
-    while (more) {
-      more = splitter.readSome(log);
-    }
+    new Splitter(line -> hashes.accept(line.hash())).read(log);
   }
 
   /** After one log was matched. Very many lines must be its start. */
@@ -123,16 +114,19 @@ final class EmbeddedLines {
     boolean bare = line.margin() == Margin.NONE || line.margin() == Margin.BLANK && count > 1;
     hasBareLine |= bare;
     hasFirstLine |= line.mayBeFirst();
-    seen.addAll(line.keys());
-    if (onlySet()) {
-      variables.addAll(FileContent.variablesSetBy(line.text().getBytes(ISO_8859_1)));
+    boolean sets = line.keys().contains("set");
+    if (!showALog()
+        && (bare ? sets || line.keys().contains("init") : sets && line.margin() != Margin.BLANK)) {
+      List<String> variables = FileContent.variablesSetBy(line.text().getBytes(ISO_8859_1));
+      setsVariableOfRun = variables.isEmpty() ? bare && sets : runHasAny.test(variables);
     }
-    // One key alone may be a setting or, after other words, a message that was printed.
-    showsALog |=
-        seen.size() > 1 && !Collections.disjoint(seen, FileContent.ACTIONS)
-            || bare
-                && !line.keys().contains("init")
-                && !Collections.disjoint(line.keys(), FileContent.ACTIONS);
+    if (line.margin() != Margin.OTHER_KEYS) {
+      seen.addAll(line.keys());
+      // One key alone may be a setting, a request or, after other words, a printed message.
+      hasFormOfALog |=
+          !Collections.disjoint(seen, FileContent.ACTIONS)
+              && (seen.size() > 1 || bare && !seen.contains("init") && !seen.contains("set"));
+    }
   }
 
   private final class LogMatcher implements LongConsumer {
@@ -158,6 +152,8 @@ final class EmbeddedLines {
     NONE,
     BLANK,
     WORDS,
+    /** It was a part of an object that no log may have. */
+    OTHER_KEYS,
     /** A place in a log, such as {@code n1.jsonl:7}, as reports print it. */
     CITATION
   }
@@ -170,6 +166,7 @@ final class EmbeddedLines {
   }
 
   private static final class Splitter {
+    private static final int MOST_ENVELOPES = 3;
     private static final String CITED = ".jsonl:";
     private static final Pattern COLOUR = Pattern.compile("\\e\\[[0-9;]*[mK]");
 
@@ -181,22 +178,17 @@ final class EmbeddedLines {
     private int citedLength;
     private boolean suffixed;
     private Margin margin = Margin.NONE;
-    private long bytesRead;
+    private int envelopes;
 
     Splitter(Consumer<Line> lines) {
       this.lines = lines;
     }
 
-    /** False at the end. */
-    boolean readSome(InputStream plain) throws IOException {
-      int bytes = plain.read(chunk);
-      if (bytes < 0) {
-        endLine();
-        return false;
+    void read(InputStream plain) throws IOException {
+      for (int bytes = 0; bytes >= 0; bytes = plain.read(chunk)) {
+        add(chunk, bytes);
       }
-      add(chunk, bytes);
-      bytesRead += bytes;
-      return true;
+      endLine();
     }
 
     private void add(byte[] text, int bytes) {
@@ -213,7 +205,7 @@ final class EmbeddedLines {
         endLine();
       } else if (length == 0 && next != '{') {
         addToMargin(next);
-      } else if (length == 1 && next > ' ' && next != '"') {
+      } else if (length == 1 && next > ' ' && next != '"' && next != '\\') {
         length = 0;
         addToMargin(next);
       } else if (length < object.length) {
@@ -234,33 +226,51 @@ final class EmbeddedLines {
     }
 
     void endLine() {
-      String text = new String(object, 0, length, ISO_8859_1);
-      byte[] printed = FileContent.printedIn(text);
-      if (length > 0 && margin != Margin.CITATION && firstKey.reset(text).lookingAt()) {
-        offer(FileContent.endOfObject(text));
-      }
+      String text = margin == Margin.CITATION ? "" : new String(object, 0, length, ISO_8859_1);
+      boolean isOther = !text.isEmpty() && !offer(text);
       length = 0;
       citedLength = 0;
       margin = Margin.NONE;
-      if (printed.length > 0) {
-        add(printed, printed.length);
-        endLine();
+      if (isOther && envelopes < MOST_ENVELOPES) {
+        envelopes++;
+        Envelope.open(
+            text, part -> addLine(Margin.NONE, part), part -> addLine(Margin.OTHER_KEYS, part));
+        envelopes--;
       }
     }
 
-    /** Words after an object make it a mention, unless they followed an {@code init} too. */
-    private void offer(int end) {
+    private void addLine(Margin start, byte[] text) {
+      margin = start;
+      add(text, text.length);
+      endLine();
+    }
+
+    /**
+     * False unless it starts with a log's line. Words after that make it a mention, unless they
+     * followed an {@code init} too.
+     */
+    private boolean offer(String text) {
+      int end = firstKey.reset(text).lookingAt() ? FileContent.endOfObject(text) : 0;
       Set<String> keys = end == 0 ? Set.of() : FileContent.tellingKeysOf(object, end);
-      String rest = new String(object, end, length - end, ISO_8859_1);
+      if (keys.isEmpty()) {
+        return false;
+      }
+      String rest = text.substring(end);
       boolean alone = COLOUR.matcher(rest).replaceAll("").isBlank();
       suffixed |= !alone && keys.contains("init");
-      if (!keys.isEmpty() && (alone || suffixed && rest.charAt(0) <= ' ')) {
-        var crc = new CRC32C();
-        crc.update(object, 0, end);
-        long hash =
-            (keys.contains("end") ? -1 : 1) * (crc.getValue() + ((long) end << Integer.SIZE));
-        lines.accept(new Line(new String(object, 0, end, ISO_8859_1), keys, margin, hash));
+      if (alone || suffixed && rest.charAt(0) <= ' ') {
+        String line = text.substring(0, end);
+        lines.accept(new Line(line, keys, margin, (keys.contains("end") ? -1 : 1) * hashOf(line)));
       }
+      return true;
+    }
+
+    /** Without spaces, which an envelope does not keep. */
+    private static long hashOf(String line) {
+      byte[] dense = line.replace(" ", "").getBytes(ISO_8859_1);
+      var crc = new CRC32C();
+      crc.update(dense);
+      return crc.getValue() + ((long) dense.length << Integer.SIZE);
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -80,6 +79,12 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       Pattern.compile(
           "7z\\xbc\\xaf|Rar!\\x1a|07070[127]\\p{XDigit}{70}|LZIP\\x01|\\x89LZO|\\x5d\\x00\\x00(?s:..)\\xff{8}|\\x1f\\x9d\\x90");
 
+  /** OpenSSL, age, and OpenPGP: as text, for a passphrase and for a public key. */
+  private static final Pattern ENCRYPTED_MAGIC =
+      Pattern.compile(
+          "(?s)Salted__|age-encryption\\.org/|-----BEGIN (AGE ENCRYPTED FILE|PGP MESSAGE)"
+              + "|\\x8c\\x0d\\x04[\\x02-\\x0d]\\x03|(\\x84.|\\x85[\\x01-\\x04].)\\x03.{8}[\\x01\\x10\\x12]");
+
   static final Set<String> ACTIONS = Set.of("init", "set", "send", "recv", "recv_again");
   private static final Set<String> REMARKS = Set.of("end", "seq", "label", "ts", "meta");
 
@@ -88,7 +93,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       Pattern.compile(
           "\\{\\s*\"(?:%s|%s)\"".formatted(String.join("|", ACTIONS), String.join("|", REMARKS)));
 
-  private static final ObjectMapper JSON =
+  static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
 
@@ -140,7 +145,7 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
       return Kind.ARCHIVE;
     }
     String text = new String(start, ISO_8859_1);
-    if (FOREIGN_MAGIC.matcher(text).lookingAt()) {
+    if (FOREIGN_MAGIC.matcher(text).lookingAt() || ENCRYPTED_MAGIC.matcher(text).lookingAt()) {
       return Kind.FOREIGN;
     }
     if (text.startsWith("\177ELF")) {
@@ -195,21 +200,15 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     }
   }
 
-  /** What a container printed, from a line of Docker's json-file. Empty for any other line. */
-  static byte[] printedIn(String line) {
-    try {
-      return line.startsWith("{\"log\":") && line.lastIndexOf('{') > 0
-          ? JSON.readTree(line.getBytes(ISO_8859_1)).path("log").asText().getBytes(UTF_8)
-          : new byte[0];
-    } catch (IOException _) {
-      return new byte[0];
-    }
-  }
-
   /** Of a line that has {@link #tellingKeysOf telling keys}. */
   static List<String> variablesSetBy(byte[] line) {
     try {
-      return JSON.readTree(line).path("set").propertyStream().map(Map.Entry::getKey).toList();
+      JsonNode event = JSON.readTree(line);
+      return event
+          .path(event.has("set") ? "set" : "init")
+          .propertyStream()
+          .map(Map.Entry::getKey)
+          .toList();
     } catch (IOException e) {
       throw new IllegalArgumentException(e);
     }
@@ -258,13 +257,13 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
     return (ACTIONS.contains(key) || REMARKS.contains(key)) && fits(key, JSON.readTree(json));
   }
 
-  private static boolean fits(String key, JsonNode value) {
+  static boolean fits(String key, JsonNode value) {
     return switch (key) {
       case "init", "set" -> value.isObject();
       case "send" -> value.isArray() && value.valueStream().allMatch(JsonNode::isObject);
       case "recv", "recv_again" ->
           value.isArray() && value.valueStream().allMatch(JsonNode::isTextual);
-      default -> true;
+      default -> REMARKS.contains(key);
     };
   }
 

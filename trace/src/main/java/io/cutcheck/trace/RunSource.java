@@ -65,12 +65,12 @@ public final class RunSource {
     return Archive.matters(path);
   }
 
-  /** Whether a file with any other path can, as it begins. Reads little of it, and closes it. */
+  /** Whether a file with any other path can. May read all of it, and closes it. */
   public static boolean mayHoldLogs(InputStream file) throws IOException {
     try (FileContent content = FileContent.of(file)) {
       return content.kind().mayHoldLogs()
           || content.kind() != FileContent.Kind.PROGRAM
-              && EmbeddedLines.ofText(content.plain()).showALog();
+              && EmbeddedLines.ofText(content.plain(), _ -> true).showALog();
     }
   }
 

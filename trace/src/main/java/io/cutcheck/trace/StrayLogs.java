@@ -33,7 +33,8 @@ import org.apache.commons.io.input.ProxyInputStream;
  */
 final class StrayLogs {
   private static final Pattern ARCHIVE_NAME =
-      Pattern.compile("(?i)\\.(tar(\\.(gz|zst|xz|bz2|lz4|br))?|tgz|tzst|txz|tbz2?|zip|7z|rar)$");
+      Pattern.compile(
+          "(?i)\\.(tar(\\.(gz|zst|xz|bz2|lz4|br))?|tgz|tzst|txz|tbz2?|zip|7z|rar)(\\.(gpg|pgp|age|enc))?$");
   private static final Pattern DOCUMENT_NAME = Pattern.compile("(?i)\\.(md|rst|adoc)$");
   private static final String STREAM = "(?i:stdout|stderr|output|console|json)";
   private static final String EXTENSIONS = "(?i:(\\.(txt|log|out))?(\\.(gz|zst))?)$";
@@ -45,8 +46,9 @@ final class StrayLogs {
   private static final int MOST_VARIABLE_CHARS = 1 << 21;
   private static final int MOST_NESTED_ARCHIVES = 4;
   private static final long FREE_BYTES = 1 << 30;
-  private static final int MOST_EXPANSION = 100;
-  private static final int MOST_GZIP_EXPANSION = 1032;
+
+  /** The most that gzip reaches, as on output that repeats one line. */
+  private static final int MOST_EXPANSION = 1032;
 
   /** The library keeps an entry's headers in memory. A zip's directory counts as headers too. */
   private static final int MOST_HEADER_BYTES = 16 << 20;
@@ -56,7 +58,7 @@ final class StrayLogs {
   private final Set<String> budgeted = new HashSet<>();
   private final Map<String, long[]> hashesByPath = new HashMap<>();
   private final Set<String> variables = new HashSet<>();
-  private final Set<String> searchedForVariables = new HashSet<>();
+  private final List<Archive.Entry> unsearched = new ArrayList<>();
   private final Runnable progressHook;
   private long hashesLeft = MOST_KEPT_HASHES;
   private int variableCharsLeft = MOST_VARIABLE_CHARS;
@@ -68,6 +70,7 @@ final class StrayLogs {
       if (Compression.of(entry.name()) instanceof Compression kind && entry.content() != null) {
         logsByProcess.put(kind.processOf(entry.name()), entry);
         read.add(entry.content());
+        unsearched.add(entry);
       }
     }
   }
@@ -99,8 +102,6 @@ final class StrayLogs {
       return false;
     }
     bytesLeft += MOST_EXPANSION * file.size();
-    // The start of each text is searched, however well it is packed.
-    bytesLeft += Math.min(EmbeddedLines.MOST_OTHER_BYTES, MOST_GZIP_EXPANSION * file.size());
     try {
       return holdsOtherLogs(file.path(), open(file), 0);
     } catch (IOException
@@ -159,11 +160,11 @@ final class StrayLogs {
     if (DOCUMENT_NAME.matcher(path).find()) {
       return false;
     }
-    EmbeddedLines lines = EmbeddedLines.ofText(plain);
+    EmbeddedLines lines = EmbeddedLines.ofText(plain, this::logsMentionAny);
     if (bytesLeft < 0) {
       return true;
     }
-    if (!lines.showALog() || lines.onlySet() && !logsMentionAny(lines.variables())) {
+    if (!lines.showALog()) {
       return false;
     }
     Archive.Entry own = writerOf(path);
@@ -232,15 +233,15 @@ final class StrayLogs {
   }
 
   /** A process shares some variable with the others, and settings don't. */
-  private boolean logsMentionAny(List<String> names) throws IOException {
-    for (Archive.Entry log : logsByProcess.values()) {
-      if (!searchedForVariables.contains(log.path()) && Collections.disjoint(variables, names)) {
-        try (FileContent content = contentOf(log)) {
-          variableCharsLeft =
-              FileContent.addVariables(new Metered(content.plain()), variables, variableCharsLeft);
-        }
-        searchedForVariables.add(log.path());
+  private boolean logsMentionAny(List<String> names) {
+    while (!unsearched.isEmpty() && Collections.disjoint(variables, names)) {
+      try (FileContent content = contentOf(unsearched.getFirst())) {
+        variableCharsLeft =
+            FileContent.addVariables(new Metered(content.plain()), variables, variableCharsLeft);
+      } catch (IOException _) {
+        return true;
       }
+      unsearched.removeFirst();
     }
     return names.isEmpty() || variableCharsLeft < 0 || !Collections.disjoint(variables, names);
   }

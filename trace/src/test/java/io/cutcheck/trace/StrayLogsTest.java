@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -57,6 +59,19 @@ class StrayLogsTest {
         arguments("b.context", bytes(TEXT.replaceAll(".+", "INFO {} {node=b} $0"))),
         arguments("b.suffix", bytes(TEXT.replaceAll(".+", "INFO $0 (Node.java:41)"))),
         arguments("b-json.log", inDockersForm()),
+        arguments("b.late", bytes("starting up, wait\n".repeat(300_000) + TEXT)),
+        arguments(
+            "b.late.gz", compressed("gz", bytes("starting up, wait\n".repeat(300_000) + TEXT))),
+        arguments("b.journal", escapedIn("{\"_PID\":\"7\",\"MESSAGE\":\"$0\"}")),
+        arguments("b.logfmt", escapedIn("level=info msg=\"$0\" node=b")),
+        arguments("b.nested", bytes(TEXT.replaceAll(".+", "{\"host\":\"b\",\"event\":$0}"))),
+        arguments("b.keyed", bytes(TEXT.replaceAll("(?m)^\\{", "{\"host\":\"b\","))),
+        arguments("b.keyed-last", bytes("{\"set\":{\"x\":2},\"host\":\"b\"}")),
+        arguments("b.prefixed", bytes("12:00 {\"set\":{\"x\":2}}")),
+        arguments("b.idle", bytes("starting\n{\"init\":{\"x\":1}}")),
+        arguments("b.tar.gpg", bytes("encrypted somehow")),
+        arguments("b.enc", bytes("Salted__12345678")),
+        arguments("b.gpg", "\u008c\r\4\11\3\2".getBytes(ISO_8859_1)),
         arguments("stdout-b.txt", LOG),
         arguments("stdout-a.txt", bytes(TEXT + TEXT)),
         arguments("b.utf16", ("starting\n" + TEXT).getBytes(UTF_16)),
@@ -109,6 +124,17 @@ class StrayLogsTest {
         arguments("stdout-a.txt", LOG),
         arguments("a-stdout.txt", LOG),
         arguments("a.docker", inDockersForm()),
+        arguments("a.journal", escapedIn("{\"_PID\":\"7\",\"MESSAGE\":\"$0\"}")),
+        arguments("a.nested", bytes(TEXT.replaceAll(".+", "{\"host\":\"a\",\"event\":$0}"))),
+        arguments("a.keyed", bytes(TEXT.replaceAll("(?m)^\\{", "{\"host\": \"a\", "))),
+        arguments("scenario.json", bytes("{\"init\":{\"x\":3},\"seed\":4}")),
+        arguments(
+            "requests.log",
+            bytes(
+                IntStream.range(0, 70_000)
+                    .mapToObj("{\"body\":{\"seq\":1,\"set\":{\"k%d\":1}}}%n"::formatted)
+                    .collect(Collectors.joining()))),
+        arguments("self.tar.asc", bytes("-----BEGIN PGP SIGNATURE-----")),
         arguments("a.colour", bytes(TEXT.replaceAll(".+", "\033[32m$0\033[0m"))),
         arguments("a.padded", bytes(TEXT.replaceAll(".+", "INFO $0 "))),
         arguments("test.py", bytes(TEXT.replaceAll(".+", "write('$0')"))),
@@ -205,8 +231,11 @@ class StrayLogsTest {
   }
 
   private static byte[] inDockersForm() {
-    return bytes(
-        TEXT.replace("\"", "\\\"").replaceAll(".+", "{\"log\":\"$0\\\\n\",\"stream\":\"stdout\"}"));
+    return escapedIn("{\"log\":\"$0\\\\n\",\"stream\":\"stdout\"}");
+  }
+
+  private static byte[] escapedIn(String envelope) {
+    return bytes(TEXT.replace("\"", "\\\"").replaceAll(".+", envelope));
   }
 
   private static String spelledOut(String lines) {

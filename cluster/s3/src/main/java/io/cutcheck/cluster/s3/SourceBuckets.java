@@ -11,7 +11,7 @@ import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
-import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -30,8 +30,13 @@ public final class SourceBuckets {
   private static final int MOST_ENTRIES = 100_000;
   private static final int DOWNLOADS_AT_ONCE = 16;
 
-  /** Enough for the first block of any compressor. */
-  private static final int TELLING_BYTES = 1 << 20;
+  /** What the reading of a file has shown. None of the file is kept. */
+  private record Examined(boolean mayHoldLogs) implements Closeable {
+    @Override
+    public void close() {
+      // Nothing to free.
+    }
+  }
 
   /** The operator has not allowed that place. */
   public static final class NotAllowed extends IOException {
@@ -168,8 +173,10 @@ public final class SourceBuckets {
     if (("/" + name).endsWith("/") || Long.valueOf(0).equals(listed.bytes())) {
       return false;
     }
-    Optional<byte[]> start = bucket.get(name, 0, TELLING_BYTES, in -> in.readNBytes(TELLING_BYTES));
-    return start.isEmpty() || RunSource.mayHoldLogs(new ByteArrayInputStream(start.get()));
+    return bucket
+        .getChecked(name, listed, in -> new Examined(RunSource.mayHoldLogs(in)))
+        .map(Examined::mayHoldLogs)
+        .orElse(true);
   }
 
   /** A listing has no checksum, and one that lacks a log or a run could hide a failure. */

@@ -134,6 +134,20 @@ class S3BucketTest {
   }
 
   @Test
+  void aLogThatStartsLateInAnotherFileIsFound() throws Exception {
+    Path run = Files.createDirectories(server.folder().resolve("logs/night/late"));
+    Files.writeString(run.resolve("a.jsonl"), "{}\n");
+    Files.writeString(
+        run.resolve("b.out"), "starting\n".repeat(200_000) + "{\"seq\":1,\"set\":{\"x\":1}}\n");
+
+    try (ReceivedUpload tar =
+        sources().fetch(S3Location.parse("s3://logs/night/late"), 4 << 20).orElseThrow()) {
+      assertThatThrownBy(() -> tar.read(file -> Traces.read(RunSource.of(file))))
+          .hasMessageContainingAll("b.out", "would be left out");
+    }
+  }
+
+  @Test
   void onlyTheAllowedFolderCanBeFetchedOrListed() throws Exception {
     assertThat(sources().fetch(S3Location.parse("s3://logs/night/absent"), 100)).isEmpty();
     for (String other : List.of("s3://logs/nightly/run", "s3://logs", "s3://store/night/run")) {
