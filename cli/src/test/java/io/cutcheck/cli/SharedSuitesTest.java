@@ -114,6 +114,10 @@ class SharedSuitesTest {
           1 | {"set":{"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
           0 | {"set":{"holder":{"x":"t1","y":"t1"},"waits":{"t2":"x","t3":"y"}}} {"set":{"waits":{"t2":null,"t3":null}}} {"set":{"holder":{"x":"t2"}}} {"set":{"holder":{"y":"t3"}}}
           1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"}}}
+          1 | {"set":{"holder":{"x":"t0"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"}}}
+          1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {} {} {} {} {} {"set":{"holder":{"x":"t2"}}}
+          1 | {"set":{"holder":{"x":"t0"},"waits":{"t1":"x","t2":"x"}}} {"set":{"holder":{"x":"t1"},"waits":null}} {"set":{"holder":{"x":"t2"}}}
+          0 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {} {} {} {} {} {} {"set":{"holder":{"x":"t2"}}}
           1 | {"set":{"holder":{"0":1,"8":3}}} {"set":{"holder":{"0":2}}} {"set":{"waits":{"3":0,"1":8}}}
           1 | {"set":{"holder":{"7":0,"8":3}}} {"set":{"holder":{"7":2}}} {"set":{"waits":{"3":7,"0":8}}}
           0 | {"set":{"holder":{"0":1},"waits":{"0":0}}} {"set":{"holder":{"0":0},"waits":{"0":null}}} {"set":{"holder":{"0":null}}} {"set":{"holder":{"0":2}}}
@@ -137,6 +141,51 @@ class SharedSuitesTest {
     assertThat(cutcheck("check", run, suite, "--only=*_ordered", "--skew=10", "--strict").exit())
         .isZero();
     assertThat(cutcheck("check", run, suite, "--only=*_some_schedule", "--skew=10").exit()).isOne();
+  }
+
+  @Test
+  void oneOrderedPairDoesNotVouchForOtherClients(@TempDir Path run) throws IOException {
+    String client =
+        """
+        {"send":[{"id":"q#","to":"c#","data":{"kind":"%s","op":#,"key":"x","value":#}}]%s}
+        {"recv":["q#"],"send":[{"id":"a#","to":"c#","data":{"kind":"ok","op":#,"value":%d}}]}
+        {"recv":["a#"]}
+        """;
+    String go = "{\"send\":[{\"id\":\"go2\",\"to\":\"c2\"},{\"id\":\"go3\",\"to\":\"c3\"}]}";
+    String told = ",\"recv\":[\"go#\"]";
+    Files.writeString(
+        run.resolve("c1.jsonl"), client.formatted("put", "", 1).replace('#', '1') + go);
+    Files.writeString(run.resolve("c2.jsonl"), client.formatted("put", told, 2).replace('#', '2'));
+    Files.writeString(run.resolve("c3.jsonl"), client.formatted("get", told, 1).replace('#', '3'));
+    String suite = "--suite=" + SUITES.resolve("register.toml");
+    assertThat(cutcheck("check", run, suite, "--only=*_ordered").exit()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, inf, 1", "0, 10, 1", "1, 10, 0"})
+  void strictSerializabilityNeedsOrderedClients(int seen, String skew, int exit, @TempDir Path run)
+      throws IOException {
+    String client =
+        """
+        {"ts":%d,"label":"begin","set":{"txn":"t%1$d","read":{},"wrote":{}}}
+        {"ts":%1$d,"label":"commit","set":{"%s":{"x":%d}}}
+        """;
+    Files.writeString(run.resolve("c1.jsonl"), client.formatted(0, "wrote", 1));
+    Files.writeString(run.resolve("c2.jsonl"), client.formatted(5000, "read", seen));
+    String suite = "--suite=" + SUITES.resolve("isolation.toml");
+    assertThat(cutcheck("check", run, suite, "--only=strict_*", "--skew=" + skew).exit())
+        .isEqualTo(exit);
+    assertThat(cutcheck("check", run, suite, "--only=only_*", "--only=serial*").exit()).isZero();
+  }
+
+  @Test
+  void thousandsOfLateGrantsAreDecided(@TempDir Path run) throws IOException {
+    String handovers =
+        """
+        {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {}
+        {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}} {"set":{"waits":null}} {}
+        """;
+    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, handovers.repeat(1500), run);
   }
 
   @Test
