@@ -14,12 +14,12 @@ By reading, `lock_has_waited` nests two histories within `events`.
 
 ## Fix
 
-Open. None has been tried. The question stays, since without it a deadlock through a shared lock passes.
+In part. The last five states are tried before the history, which decides that run. Thousands of grants that each come later still, to transactions whose names are reused, remain `incomplete`. Three forms with `max` over the history were tried, and none answered in 7 s. The engine would need an index for the last earlier state with a property.
 
 ## Test
 
-`open-bugs/deadlock-suite-incomplete-on-late-grants`, which is expected to fail.
+`SharedSuitesTest.thousandsOfLateGrantsAreDecided`. `open-bugs/deadlock-suite-incomplete-on-late-grants` now has a gap of eight events, and is expected to fail.
 
 ## Cost
 
-None.
+3,000 late grants take about 3 s. 30,000 among five names had no answer in 9 s.

@@ -14,12 +14,12 @@ A transaction waits for a lock and times out. Later it shares that lock, and a d
 
 ## Fix
 
-Open. None has been tried. Only a wait during the previous holder's tenure should count.
+A wait counts only if it came while the replaced holder had the lock. [Sharing that follows such a wait](deadlock-suite-takes-sharing-for-a-handover.md) is still missed.
 
 ## Test
 
-`open-bugs/deadlock-suite-passes-after-a-timeout`, which is expected to fail.
+`SharedSuitesTest.theDeadlockSuitesPassOnlyWhatTheyCanSee`. The earlier suites pass three of its runs that must fail.
 
 ## Cost
 
-None.
+A server that clears a whole queue at once, and then passes the lock along without freeing it, must set `lock_takeovers`.
