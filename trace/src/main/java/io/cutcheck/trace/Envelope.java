@@ -13,7 +13,9 @@ import java.util.regex.Pattern;
 final class Envelope {
   /** Spares most other lines a parser. */
   private static final Pattern TELLING_KEY =
-      Pattern.compile("\"(?:%s|seq|end)\\\\*\"".formatted(String.join("|", FileContent.ACTIONS)));
+      Pattern.compile(
+          "\"(?:(?:%s)\\\\*\"\\s*:\\s*[{\\[]|(?:seq|end)\\\\+\")"
+              .formatted(String.join("|", FileContent.ACTIONS)));
 
   private Envelope() {}
 
