@@ -34,7 +34,8 @@ class Pipeline:
         return self.bench.call(*arguments, "--server", ",".join(node["url"] for node in self.cluster.nodes))
 
     def runs(self, symptoms: list[str]) -> Path:
-        return self.bench.run({f"seed-{seed}/{name}": content for seed, it in enumerate(symptoms) for name, content in run_files(seed, it).items()})
+        """As a pattern, which says that they are runs, and not the hosts of one."""
+        return self.bench.run({f"seed-{seed}/{name}": content for seed, it in enumerate(symptoms) for name, content in run_files(seed, it).items()}) / "*"
 
     def suite(self, text: str = SUITE) -> Path:
         return self.bench.run({"nightly.toml": text.encode()}) / "nightly.toml"
@@ -121,8 +122,8 @@ def folders_of_runs(bench: Bench) -> Cases:
             code = ci.submit(f"hosts-{number}", bench.run({log + ".jsonl": lease for log in logs}), suite=two_leases).returncode
             yield f"{logs} do not pass one by one", code in (1, 2), code
         night = ci.runs(PASSING[:3])
-        (night / "latest").symlink_to("seed-2")
-        (night / "seed-1.tar").write_bytes(tar_of(run_files(1, "")))
+        (night.parent / "latest").symlink_to("seed-2")
+        (night.parent / "seed-1.tar").write_bytes(tar_of(run_files(1, "")))
         yield exits("a link and a tar make no fourth run", 3, ci.submit("four", night, "--fail-on-new", "--runs", 4).returncode)
         yield exits("the three are whole", 0, ci.submit("three", night, "--fail-on-new", "--runs", 3).returncode)
 

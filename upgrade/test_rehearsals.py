@@ -1,6 +1,6 @@
 """Rehearses the restores of docs/recovery.md as an operator meets them, for new clusters and for upgraded ones.
 
-All machines are lost. Others, with new names, start by themselves, while a client goes on submitting and asks for a backup.
+Machines are lost. Others, with new names, start by themselves, while a client goes on submitting and asks for a backup.
 """
 
 import io
@@ -11,7 +11,7 @@ import tarfile
 
 import pytest
 
-from lab import FIXTURES, KEEPERS, REPOSITORY, ROLLING, Fixture, eventually
+from lab import FIXTURES, KEEPERS, REPOSITORY, ROLLING, Fixture, eventually, old_program
 from record import logs
 
 NEW = REPOSITORY / "cutcheck"
@@ -54,6 +54,9 @@ class Rehearsal:
         assert self.lab.call("POST", f"/v1/batches/{batch}/runs", body.getvalue())[0] == 200
         self.logs |= {run: self.lab.call("GET", f"/v1/runs/{run}/logs") for run in runs}
 
+    def await_all_copies(self):
+        eventually("all copies", lambda: self.lab.json("/v1/cluster")["replicas"]["under_replicated"] == 0)
+
     def copy(self, part):
         """The nodes stand still meanwhile, as under a snapshot of their volumes."""
         for process in self.lab.nodes.values():
@@ -63,9 +66,10 @@ class Rehearsal:
         for process in self.lab.nodes.values():
             process.send_signal(signal.SIGCONT)
 
-    def work(self, parts):
+    def work(self, parts, older=()):
         """Some calls come before the catalog is saved, and some between that and the copy of `store`."""
-        self.lab.start(NEW)
+        for node in KEEPERS:
+            self.lab.start(old_program(self.lab.fixture.commit) if node in older else NEW, [node])
         self.lab.await_ready()
         self.lab.call("PUT", "/v1/suites/rehearsed", SUITE)
         self.logs = {run: self.lab.call("GET", f"/v1/runs/{run}/logs") for run in self.lab.json("/v1/runs")["runs"]}
@@ -73,7 +77,7 @@ class Rehearsal:
         self.lab.call("PUT", "/v1/runs/early/pin")
         self.submit("single", "resent", 1)
         self.submit_packed("resent")
-        eventually("all copies", lambda: self.lab.json("/v1/cluster")["replicas"]["under_replicated"] == 0)
+        self.await_all_copies()
         assert self.back_up() == 0
         if "archive" in parts:
             self.copy("archive")
@@ -87,15 +91,37 @@ class Rehearsal:
         if "store" in parts:
             self.copy("store")
 
-    def replace_machines(self):
-        self.lab.stop(signal.SIGKILL)
-        for node in KEEPERS:
+    def replace_machines(self, nodes=KEEPERS):
+        self.start_replacements(nodes)
+        self.await_the_advice()
+
+    def start_replacements(self, nodes):
+        self.lab.stop(signal.SIGKILL, set(nodes) & set(self.lab.nodes))
+        for node in nodes:
             shutil.rmtree(self.lab.data(node))
             if self.copies.exists():
                 shutil.copytree(self.copies / str(node), self.lab.data(node))
         self.lab.names = "new"
-        self.lab.start(NEW, [*KEEPERS, NEWCOMER])
+        self.lab.start(NEW, [*nodes, NEWCOMER])
 
+    def keep_only_the_stores(self):
+        nodes = list(self.lab.nodes)
+        self.lab.stop(signal.SIGKILL)
+        for node in nodes:
+            data = self.lab.data(node)
+            given_up = data.rename(data.with_suffix(".given-up"))
+            data.mkdir()
+            if (given_up / "store").exists():
+                (given_up / "store").rename(data / "store")
+        self.lose_the_buckets_archive()
+        self.lab.start(NEW, nodes)
+        self.await_the_advice()
+
+    def lose_the_buckets_archive(self):
+        for part in ("generations", "log", "rows", "snapshots"):
+            shutil.rmtree(self.lab.folder / "buckets/store/prod" / part, ignore_errors=True)
+
+    def await_the_advice(self):
         def all_refuse_and_advise():
             assert {self.lab.send("PUT", "/v1/runs/eager", logs(2), node)[0] for node in self.lab.nodes} <= {0, 503}
             return all("cluster rebuild" in self.lab.readiness(node) for node in self.lab.nodes)
@@ -136,6 +162,87 @@ def test_restoring_a_backup_and_copies_of_the_store(rehearsal):
     rehearsal.work(["store"])
     rehearsal.replace_machines()
     assert rehearsal.rebuild() == 2
+    assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.end_the_doubt()
+
+
+@on("new-bucket", "a69feb80-bucket")
+def test_restoring_a_backup_beside_a_bucket_that_lost_its_archive(rehearsal):
+    rehearsal.work([])
+    rehearsal.lab.stop(signal.SIGKILL)
+    rehearsal.lose_the_buckets_archive()
+    rehearsal.replace_machines()
+    assert rehearsal.rebuild() == 2
+    assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.end_the_doubt()
+
+
+@on("new-disks", "new-bucket", "a69feb80-disks")
+def test_restoring_a_second_time(rehearsal):
+    rehearsal.work(["store"] if rehearsal.lab.fixture.store == "disks" else [])
+    rehearsal.replace_machines()
+    assert rehearsal.rebuild("--force") == 0
+    rehearsal.lab.await_ready()
+    rehearsal.keep_only_the_stores()
+    assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.end_the_doubt()
+
+
+@on("new-disks", "a69feb80-disks")
+def test_bringing_the_first_cluster_back_after_blank_nodes_founded_a_second(rehearsal):
+    lab = rehearsal.lab
+    rehearsal.work(["archive", "store"])
+    lab.stop(signal.SIGKILL)
+    for node in KEEPERS:
+        shutil.rmtree(lab.data(node))
+    lab.names = "new"
+    lab.start(NEW)
+    assert lab.call("PUT", "/v1/runs/founder", logs(2))[0] == 201
+    saved = rehearsal.backup.read_bytes()
+    assert rehearsal.back_up() == 2
+    assert rehearsal.backup.read_bytes() == saved
+
+    lab.stop()
+    for node in KEEPERS:
+        for part in ("archive", "store"):
+            shutil.rmtree(lab.data(node) / part)
+            shutil.copytree(rehearsal.copies / str(node) / part, lab.data(node) / part)
+    lab.start(NEW, [*KEEPERS, NEWCOMER])
+    rehearsal.await_the_advice()
+    assert rehearsal.rebuild() == 2
+    assert rehearsal.rebuild("--force") == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.end_the_doubt()
+
+
+@on("new-disks", "a69feb80-disks")
+def test_replacing_most_keepers(rehearsal):
+    rehearsal.work([])
+    rehearsal.await_all_copies()
+    rehearsal.replace_machines([0, 1])
+    assert rehearsal.rebuild() == 2
+    assert rehearsal.rebuild("--force") == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.end_the_doubt()
+
+
+@on("new-bucket", "a69feb80-bucket")
+def test_replacing_most_keepers_needs_no_force_beside_a_bucket(rehearsal):
+    """The bucket shows whether the keeper that is left has every call. If so, it serves even before the rebuild."""
+    rehearsal.work([])
+    rehearsal.start_replacements([0, 1])
+    assert rehearsal.rebuild() == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.assert_gates_are_right()
+
+
+@on("a69feb80-disks")
+def test_restoring_what_was_saved_in_the_middle_of_an_upgrade(rehearsal):
+    rehearsal.work(["store"], older=[2])
+    rehearsal.replace_machines()
     assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
     rehearsal.assert_all_logs_are_back()
     rehearsal.end_the_doubt()
