@@ -4,6 +4,7 @@ import collections
 import contextlib
 import copy
 import functools
+import inspect
 import json
 import os
 import re
@@ -33,6 +34,32 @@ def _logs_an_event(method):
     return guarded
 
 
+def starts_a_log(folder_of):
+    """Python refuses wrong arguments before the method can mark its log as not started, so this does.
+
+    `folder_of` gets the same arguments.
+    """
+
+    def decorate(method):
+        signature = inspect.signature(method)
+
+        @functools.wraps(method)
+        def guarded(*arguments, **named):
+            try:
+                return method(*arguments, **named)
+            except TypeError:
+                try:
+                    signature.bind(*arguments, **named)
+                except TypeError:
+                    if folder := folder_of(*arguments, **named):
+                        mark_unstarted(Path(folder).absolute(), "a log with wrong arguments")
+                raise
+
+        return guarded
+
+    return decorate
+
+
 class ProcessLog:
     """Writes one process's events, in one order whichever threads log them.
 
@@ -51,6 +78,7 @@ class ProcessLog:
     # an earlier run is refused, and not continued. Turn it on in a process that was restarted
     # within its run. No journal entry covers it; journal/logging-libraries.md has the design of the
     # logs.
+    @starts_a_log(lambda _log, /, folder=None, *_, **__: folder)
     def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None):
         folder = Path(folder).absolute()
         if not (isinstance(name, str) and _NAME.fullmatch(name)):

@@ -7,7 +7,7 @@ import threading
 from pathlib import Path
 
 from .log_files import require_all_complete, whole_lines
-from .process_log import ProcessLog
+from .process_log import ProcessLog, starts_a_log
 
 _NO_EVENT = re.compile(rb'\s*(\{\s*"(init|end)"|$)')
 
@@ -27,6 +27,7 @@ class RunLog:
         self._lock = threading.Lock()
         self._closed = False
 
+    @starts_a_log(lambda run, /, *_, **__: run.folder)
     def process(self, name, /, **state):
         """Returns the log of a process. The first call starts it, with its initial state."""
         with self._lock:

@@ -160,11 +160,19 @@ def test_an_expectation_that_is_no_verdict_is_refused(tmp_path, expect):
         check(run.folder, "definitely any(p.x == 1 for p in procs)", expect=expect)
 
 
-@pytest.mark.parametrize("name", ["node 2", 2, "a"])
-def test_a_log_that_could_not_be_started_has_its_run_rejected(tmp_path, name):
+@pytest.mark.parametrize("start", [
+    lambda run: run.process("node 2", leader=True),
+    lambda run: run.process(2, leader=True),
+    lambda run: run.process("a", leader=True),
+    lambda run: run.process("b", {"leader": True}),
+    lambda run: run.process(name="b", leader=True),
+    lambda run: ProcessLog(run.folder, "b", leader=True),
+    lambda run: ProcessLog(folder=str(run.folder), process="b"),
+])
+def test_a_log_that_could_not_be_started_has_its_run_rejected(tmp_path, start):
     with RunLog(tmp_path) as run, ThreadPoolExecutor(1) as pool:
         run.process("a", leader=False).set(leader=True)
-        assert pool.submit(run.process, name, leader=True).exception()
+        assert pool.submit(start, run).exception()
     with pytest.raises(CheckFailed, match="could not be started"):
         check(run.folder, "possibly count(p.leader for p in procs) >= 2", strict=False)
 
