@@ -93,6 +93,8 @@ class LackingRunsTest {
   @Test
   void aShellsUnmatchedPatternIsMendedByASizeButNotByAnotherShard() throws Exception {
     assertThat(gate("shell", folder.resolve("shell/arm-*"))).isEqualTo(2);
+    assertThat(gate("shell", folder.resolve("shell/arm-*/logs"))).isEqualTo(2);
+    assertThat(gate("shell", folder.resolve("shell/!(x86-1)"))).isEqualTo(2);
     assertThat(gate("shell", run("shell/x86-1", '.'))).isEqualTo(2);
     assertThat(gate("shell", run("shell/arm-1", '.'), "--runs=2")).isZero();
   }

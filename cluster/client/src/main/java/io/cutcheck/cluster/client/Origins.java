@@ -30,9 +30,17 @@ final class Origins {
         .foundBy(MACHINE + (isPartOfAFolder ? given : given.getParent() + "/"));
   }
 
-  /** A shell hands over a pattern as it is, if nothing matches it. */
+  /**
+   * A shell hands over a pattern as it is, if nothing matches it. Only the part of the path that is
+   * missing counts, since a folder that is there may have any name.
+   */
   static boolean isUnmatchedPattern(Path logs) {
-    return String.valueOf(logs.getFileName()).matches(".*[*?\\[].*") && !Files.exists(logs);
+    for (Path part = logs; part != null && !Files.exists(part); part = part.getParent()) {
+      if (String.valueOf(part.getFileName()).matches(".*([*?\\[]|[!+@]\\().*")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   static UploadOrigin of(S3Location logs, S3Location pattern) {
