@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
@@ -45,6 +46,28 @@ class ManyRunsTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aRunThatAnotherNodeTakesIsNotRejectedAsTooLarge() throws Exception {
+    Path night = folder.resolve("unequal");
+    Files.writeString(
+        run(night, "large", false).resolve("n2.jsonl"),
+        "{\"init\":{\"x\":false}}\n{\"end\":0}" + "\n".repeat(300_000));
+    var body = BodyPublishers.ofByteArray(tar(night));
+    try (var unequal = TestCluster.up(folder.resolve("unequal-cluster"), 3)) {
+      unequal.node(0).kill();
+      try (Machine small = unequal.node(0).withFlags("--max-log-bytes", "200000")) {
+        small.start();
+        unequal.awaitReady(0);
+
+        JsonNode refused = unequal.api(0).send("POST", "/v1/batches/b/runs", body).is(200).json();
+        assertThat(statuses(refused.path("runs"))).containsExactly(503);
+        assertThat(refused.toString()).contains("send the run there");
+        JsonNode taken = unequal.api(1).send("POST", "/v1/batches/b/runs", body).is(200).json();
+        assertThat(statuses(taken.path("runs"))).containsExactly(201);
+      }
+    }
   }
 
   @Test

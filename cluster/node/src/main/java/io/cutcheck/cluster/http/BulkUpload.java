@@ -115,6 +115,9 @@ final class BulkUpload {
       refusals.misnamed(sent, batch, run, tars.get(run));
       throw call.caller().foreignUpload(run);
     }
+    if (tooLarge) {
+      intake.router().larger().requireNoneTakes(Math.max(tar.bytes(run), mostBytesARun + 1));
+    }
     if (tooLarge || !tar.isFolder(run)) {
       UploadReceipt receipt =
           tooLarge

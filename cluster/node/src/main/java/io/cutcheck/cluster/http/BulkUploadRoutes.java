@@ -63,6 +63,7 @@ final class BulkUploadRoutes {
       call.replyAboutOwnRuns(200, Map.of("runs", take(call, batch, body)));
     } catch (TooLarge e) {
       call.drainUpTo(0);
+      intake.router().larger().requireNoneTakes(Math.max(call.length(), mostBytes + 1));
       throw unreadable(call, batch, 413, "the tar is longer than " + mostBytes + " bytes");
     } finally {
       receiving.release();
