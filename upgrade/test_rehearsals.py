@@ -36,7 +36,8 @@ class Rehearsal:
         return self.cutcheck("cluster", "rebuild", *flags)
 
     def gate(self, batch):
-        self.lab.call("GET", f"/v1/batches/{batch}/checks/rehearsed?wait=60")
+        summary = f"/v1/batches/{batch}/checks/rehearsed"
+        eventually("its checks", lambda: b'"running"' not in self.lab.call("GET", summary)[1])
         return self.cutcheck("digest", batch, "--suite=rehearsed", "--fail-on-new", "--base=main")
 
     def submit(self, run, batch, x):
@@ -226,7 +227,10 @@ def test_replacing_most_keepers(rehearsal):
     assert rehearsal.rebuild() == 2
     assert rehearsal.rebuild("--force") == 0
     rehearsal.assert_all_logs_are_back()
-    rehearsal.end_the_doubt()
+    rehearsal.submit("good", "tomorrow", 4)
+    assert rehearsal.gate("tomorrow") == 3
+    assert rehearsal.rebuild("--accept=") == 0
+    rehearsal.assert_gates_are_right()
 
 
 @on("new-bucket", "a69feb80-bucket")
