@@ -165,14 +165,18 @@ final class Client {
 
   /** Each {@code h} is a failure. */
   Publish publish(CheckRow check, String statuses) {
+    return publish(check, Results.running(0).withStatuses(statuses));
+  }
+
+  Publish publish(CheckRow check, Results results) {
+    String statuses = results.statuses();
     StoredFile file = file(statuses);
     List<Failure> failures =
         IntStream.range(0, statuses.length())
             .filter(at -> statuses.charAt(at) == 'h')
             .mapToObj(at -> new Failure(at, "print" + at, "failed", "", null, null, null, null))
             .toList();
-    var findings =
-        new Findings(Results.running(0).withStatuses(statuses), failures, "e", Map.of(), certifies);
+    var findings = new Findings(results, failures, "e", Map.of(), certifies);
     return new Publish(
         file,
         List.of(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.DeclareBatch;
 import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
@@ -206,6 +208,29 @@ class SharedRunsTest {
     client.run(client.upload("r", "night"));
     assertThat(client.batch("night").orElseThrow().counts().rejected()).isZero();
     assertThat(client.batch("pull").orElseThrow().counts().rejected()).isEqualTo(rejected);
+  }
+
+  @Test
+  void norIfItsVerdictsWereNotConfirmed() {
+    client.run(client.upload("r", "night"));
+    client.run(client.upload("r", "pull"));
+    var trusted = new Results("nn", false, List.of(1), Map.of());
+    client.run(client.publish(client.checks().getFirst(), trusted));
+
+    client.run(new DeleteRun(client.now(), "r"));
+    assertThat(client.batch("night").orElseThrow().counts().rejected()).isOne();
+  }
+
+  @Test
+  void norIfALaterShardFillsTheDeclaredSize() {
+    client.run(new DeclareBatch(client.now(), "night", null, null, 1, ""));
+    client.run(client.upload("r", "night"));
+    client.run(client.upload("r", "pull"));
+    client.run(client.publish(client.checks().getFirst(), "hn"));
+
+    client.run(new DeleteRun(client.now(), "r"));
+    client.run(client.upload("later", "night"));
+    assertThat(client.batch("night").orElseThrow().counts().rejected()).isOne();
   }
 
   @Test

@@ -190,10 +190,8 @@ public final class MemberTable {
    */
   public static boolean wouldGoUnnoticed(Rows rows, String name, String run) {
     BatchRow batch = BatchTable.require(rows, name);
-    Integer declared = batch.declared().runs().value();
     return !batch.deleting()
         && MEMBERS.has(rows, batch.id(), run)
-        && (declared == null || declared < batch.counts().stored() + batch.counts().expired())
         && !Rejections.isTwin(rows, batch, run)
         && (ResultTable.needsAttention(rows, name, run) || !wasAskedAll(rows, name, run));
   }

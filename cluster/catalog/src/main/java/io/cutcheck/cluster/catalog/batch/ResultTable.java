@@ -67,12 +67,16 @@ public final class ResultTable {
         .toList();
   }
 
-  /** Whether any result of the member is not final, or has a failure row. */
+  /** Whether any result of the member is not final, or would fail a gate, if only a strict one. */
   static boolean needsAttention(Rows rows, String batch, String run) {
     long id = BatchTable.require(rows, batch).id();
     return versions(rows, id).stream()
         .flatMap(version -> RESULTS.get(rows, id, version, run).stream())
-        .anyMatch(result -> !result.fingerprints().isEmpty() || !result.results().allFinal());
+        .anyMatch(
+            result ->
+                !result.fingerprints().isEmpty()
+                    || !result.results().allFinal()
+                    || !result.results().partlyConfirmed().isEmpty());
   }
 
   /** A hash of all the member's statuses and fingerprints. Null unless they are final. */
