@@ -117,6 +117,11 @@ public final class Coordination implements Membership, AutoCloseable {
 
   /** What to tell a caller while it is not {@link #ready}. */
   public String whyNotReady() {
+    if (isMember() && server.filter(EmbeddedServer::isCandidate).isPresent()) {
+      return "this node waits to become a ZooKeeper server. The servers that are up must be a"
+          + " majority of the new ensemble without it, so replace a lost one with"
+          + " --replace-keeper before adding any";
+    }
     return watcher.isRootless()
         ? "the chroot of --zookeeper %s does not exist. Create that znode, or correct the flag"
             .formatted(options.ensemble())
@@ -196,9 +201,11 @@ public final class Coordination implements Membership, AutoCloseable {
     return options;
   }
 
-  /** The address of this node's ZooKeeper server, unless it has none or that has been replaced. */
+  /** The address of this node's ZooKeeper server, if it has one that is in the ensemble. */
   public Optional<ServerAddress> serverAddress() {
-    return server.filter(embedded -> !embedded.isRetired()).map(EmbeddedServer::address);
+    return server
+        .filter(embedded -> !embedded.isCandidate() && !embedded.isRetired())
+        .map(EmbeddedServer::address);
   }
 
   /** The embedded servers that ZooKeeper's configuration lists, whether or not they are up. */

@@ -207,6 +207,34 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void aNodeThatWaitsToBeAddedDoesNotStandInForALostServer() throws Exception {
+    try (TestEnsemble servers = TestEnsemble.of(folder, 3)) {
+      servers.start(0, 1, 2);
+      servers.assertNothingLost(0);
+      String keepers = "--keepers=" + servers.connectString(0, 1, 2);
+      servers.kill(2);
+      try (Coordination observer = start("--id=o", "--no-keeper", keepers)) {
+        Eventually.holds(
+            "the loss",
+            () ->
+                observer.list().stream().map(Member::id).toList().equals(List.of("k0", "k1", "o")));
+        assertThat(observer.serversDown()).isEqualTo(1);
+        try (Coordination added =
+            start(
+                "--id=a", keepers, "--keeper-port=" + servers.address(3).port(), "--add-keeper")) {
+          Eventually.holds(
+              "it to join",
+              () -> added.isMember() && observer.list().stream().anyMatch(m -> "a".equals(m.id())));
+
+          assertThat(observer.serversDown()).isEqualTo(1);
+          assertThat(added.ready()).isFalse();
+          assertThat(added.whyNotReady()).contains("--replace-keeper");
+        }
+      }
+    }
+  }
+
   private Coordination start(String... flags) throws Exception {
     return Coordination.start(CoordinationFlags.parse(flags).resolve(folder, 2));
   }

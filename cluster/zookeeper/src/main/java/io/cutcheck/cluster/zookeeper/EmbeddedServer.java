@@ -66,6 +66,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private volatile boolean retired;
   private volatile boolean everRetired;
+  private volatile boolean candidate;
   private volatile Optional<String> mistake = Optional.empty();
   private volatile Runnable onRoleChange = () -> {};
   private volatile boolean closed;
@@ -77,6 +78,7 @@ public final class EmbeddedServer implements AutoCloseable {
     self = options.self();
     founders = Ensemble.foundedBy(options.founders());
     pending = options.reconfiguration().filter(asked -> !hasJoinedBy(asked, options.folder()));
+    candidate = pending.isPresent();
     statuses = new StatusProtocol(options.credentials());
     statusPort =
         statuses.serve(new InetSocketAddress(options.listen(), self.statusPort()), this::status);
@@ -143,7 +145,14 @@ public final class EmbeddedServer implements AutoCloseable {
     return retired;
   }
 
-  /** The listener hears when {@link #isRetired} changes. It must not block. */
+  /** Whether it has asked to become a server, and is not yet known to be one. */
+  public boolean isCandidate() {
+    return candidate && !retired;
+  }
+
+  /**
+   * The listener hears when {@link #isRetired} or {@link #isCandidate} changes. It must not block.
+   */
   public void onRoleChange(Runnable listener) {
     onRoleChange = listener;
   }
@@ -284,7 +293,9 @@ public final class EmbeddedServer implements AutoCloseable {
                         .formatted(old, ensemble.addresses()));
     retired = outsider && confirmed && !joining;
     everRetired |= retired;
-    if (retired != wasRetired) {
+    boolean wasCandidate = candidate;
+    candidate = wasCandidate && outsider;
+    if (retired != wasRetired || candidate != wasCandidate) {
       onRoleChange.run();
     }
     Optional<String> obstacle =
