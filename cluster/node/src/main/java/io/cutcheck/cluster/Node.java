@@ -20,6 +20,7 @@ import io.cutcheck.cluster.http.TeamRoutes;
 import io.cutcheck.cluster.http.WorkRoutes;
 import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.migration.Migration;
+import io.cutcheck.cluster.peer.CoordinatorWatch;
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -72,6 +73,7 @@ public final class Node implements AutoCloseable {
   private final RunStore store;
   private final NodeServices services;
   private final ForgottenRuns forgotten;
+  private final CoordinatorWatch coordinators;
   private final Routes routes = new Routes();
   private final Semaphore membersChanged = new Semaphore(0);
   private volatile long joinedInSession;
@@ -130,6 +132,9 @@ public final class Node implements AutoCloseable {
           new ForgottenFiles(
               settings.data(), bucket, catalog, peers.self().id(), store.scratch(), tasks.clock());
       forgotten = new ForgottenRuns(catalog, store, files, services.intake());
+      coordinators =
+          new CoordinatorWatch(
+              peers, tasks, () -> ready() && !(store.isShared() && store.status().unreachable()));
       Scheduler scheduler = services.jobs().scheduler();
       store.limitRepair(settings.repairBytesASecond(), scheduler::isBusy, scheduler::usesAllCores);
       store.slowRepairWhile(scheduler::hasLateUploads);
@@ -158,6 +163,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, log.endpoints());
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
+    PeerRoutes.add(routes, List.of(coordinators.endpoint()));
     PeerRoutes.add(routes, services.endpoints());
     TeamRoutes.addTo(
         routes,
@@ -200,6 +206,7 @@ public final class Node implements AutoCloseable {
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
     readiness.open();
+    coordinators.start();
     forgotten.start(peers);
     HookDispatcher.start(catalog, () -> log.status().leading(), settings.place().url(), tasks);
     coordination.onChange(membersChanged::release);

@@ -199,7 +199,7 @@ public final class Migration implements Origin {
           boolean hasTree =
               lock.catalogId().filter(upgrade.catalogs()::contains).isPresent()
                   && !lock.isCleared();
-          if (upgrade.ended() && !hasTree || !isFirstCoordinator()) {
+          if (upgrade.ended() && !hasTree || !peers.isFirstCoordinator()) {
             return upgrade.ended() && !hasTree;
           }
           CrashPoint.UPGRADE_CONFIRMED.reach();
@@ -216,10 +216,6 @@ public final class Migration implements Origin {
           }
           return grouped;
         });
-  }
-
-  private boolean isFirstCoordinator() {
-    return peers.coordinators().stream().limit(1).anyMatch(node -> peers.isSelf(node.id()));
   }
 
   private void until(String name, OldTree.Work<Boolean> isDone) {

@@ -98,6 +98,11 @@ public final class ForgottenRuns {
           wanted = Math.max(wanted, catalog.readRecent(new Doubt.OpenSince()));
           if (wanted > done && (!store.isShared() || awaited || peers.isCoordinator())) {
             takeAll(wanted);
+          } else if (wanted > done) {
+            // It may yet become a coordinator.
+            tasks
+                .clock()
+                .<Boolean>await(peers.slowPace(Duration.ofSeconds(5)), changed::tryAcquire);
           } else {
             changed.acquire();
           }

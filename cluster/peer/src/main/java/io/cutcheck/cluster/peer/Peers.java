@@ -38,6 +38,8 @@ import java.util.stream.Stream;
 public final class Peers {
   public static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
 
+  static final int COORDINATORS = 2;
+
   private static final Duration POLL_STRAGGLERS = Duration.ofMillis(300);
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
@@ -60,7 +62,6 @@ public final class Peers {
 
   private static final Duration FORMER_MEMBERS_SILENCE = Duration.ofSeconds(1);
   private static final Duration A_ROUTINE_CALL = Duration.ofMillis(20);
-  private static final int COORDINATORS = 2;
 
   private record Listener(Consumer<String> joined, Consumer<String> left) {}
 
@@ -85,6 +86,7 @@ public final class Peers {
   private volatile MemberIndex announced;
   private volatile MemberIndex index = MemberIndex.of(List.of(), Set.of());
   private volatile Set<String> draining = Set.of();
+  private volatile Set<String> passedOver = Set.of();
 
   public Peers(Membership membership, Transport transport, BackgroundTasks tasks) {
     this.membership = membership;
@@ -168,7 +170,20 @@ public final class Peers {
    * harmless.
    */
   public List<Member> coordinators() {
-    return workers().stream().limit(COORDINATORS).toList();
+    Set<String> unable = passedOver;
+    return workers().stream()
+        .filter(node -> !unable.contains(node.id()))
+        .limit(COORDINATORS)
+        .toList();
+  }
+
+  /** These nodes are no coordinators from now on. */
+  void passOver(Set<String> nodes) {
+    passedOver = Set.copyOf(nodes);
+  }
+
+  public boolean isFirstCoordinator() {
+    return coordinators().stream().limit(1).anyMatch(member -> isSelf(member.id()));
   }
 
   public boolean isCoordinator() {

@@ -6,14 +6,13 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The bucket's background work. The first coordinator cleans up and sweeps. Both write a probe, so
- * that an outage shows whether or not anybody uploads.
+ * The bucket's background work. The first coordinator cleans up and sweeps. Every node writes a
+ * probe, so that an outage shows whether or not anybody uploads.
  */
 final class BucketMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
@@ -44,7 +43,7 @@ final class BucketMaintenance {
 
   /** {@code founded} says whether the cluster has been written to. */
   void start(BooleanSupplier founded) {
-    BooleanSupplier onDuty = () -> rank() == 0 && founded.getAsBoolean();
+    BooleanSupplier onDuty = () -> peers.isFirstCoordinator() && founded.getAsBoolean();
     collector.start(onDuty);
     tasks.repeat(
         "sweep",
@@ -57,7 +56,7 @@ final class BucketMaintenance {
             sweeper.forget();
           }
         });
-    tasks.repeat("probe of the bucket", PROBE_EVERY, this::probe);
+    tasks.repeat("probe of the bucket", Duration.ZERO, this::probe);
   }
 
   BucketSweeper sweeper() {
@@ -68,13 +67,14 @@ final class BucketMaintenance {
     return unreachable;
   }
 
-  /** Each has a key of its own, since some services take only one write a second to a key. */
-  private void probe() {
-    int rank = rank();
+  /**
+   * Each has a key of its own, since some services take only one write a second to a key. It is
+   * named by rank, so that nodes which come and go leave no more behind.
+   */
+  private void probe() throws InterruptedException {
+    int rank = peers.all().stream().map(Member::id).toList().indexOf(peers.self().id());
     try {
-      if (rank >= 0) {
-        bucket.put("probes/" + rank, new byte[1]);
-      }
+      bucket.put("probes/" + Math.max(0, rank), new byte[1]);
       unreachable = false;
     } catch (IOException e) {
       if (!unreachable) {
@@ -82,11 +82,6 @@ final class BucketMaintenance {
       }
       unreachable = true;
     }
-  }
-
-  /** Among the coordinators, or -1. */
-  private int rank() {
-    List<String> ids = peers.coordinators().stream().map(Member::id).toList();
-    return ids.indexOf(peers.self().id());
+    tasks.clock().sleep(unreachable ? PROBE_EVERY : peers.slowPace(PROBE_EVERY));
   }
 }

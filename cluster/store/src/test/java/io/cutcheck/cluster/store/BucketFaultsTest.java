@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.peer.CoordinatorWatch;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.time.Duration;
@@ -39,6 +40,51 @@ class BucketFaultsTest {
           held.forEach(Runnable::run);
           run.assertReadable();
           assertThat(stores.of(cluster.node("n0")).status().unreachable()).isFalse();
+        });
+  }
+
+  @Test
+  void everyNodeShowsThatTheBucketRefusesIt() {
+    play(
+        (cluster, stores) -> {
+          stores.start("z");
+          stores.awaitReady();
+          stores.routeBucketThrough(
+              (_, _, _) -> {
+                throw new Unavailable("403");
+              });
+          stores.sleep(10);
+          assertThat(cluster.nodes()).allMatch(node -> stores.of(node).status().unreachable());
+
+          stores.routeBucketThrough((_, _, _) -> {});
+          stores.sleep(10);
+          assertThat(cluster.nodes()).noneMatch(node -> stores.of(node).status().unreachable());
+        });
+  }
+
+  @Test
+  void membersThatNeverBecomeReadyDoNotHoldUpCleanUp() {
+    play(
+        (cluster, stores) -> {
+          RunClient run = stores.upload("run");
+          var flags = new StoreSettings(3, SimulatedStores.FORTNIGHT, Duration.ZERO, 0);
+          stores.open("a", "", "a", flags);
+          stores.open("b", "", "b", flags);
+          for (SimulatedNode node : cluster.nodes()) {
+            var watch =
+                new CoordinatorWatch(node.peers(), node.tasks(), () -> stores.isReady(node));
+            node.serve(List.of(watch.endpoint()));
+            watch.start();
+          }
+
+          run.delete();
+          stores.sleep(60);
+
+          assertThat(stores.objects()).isEmpty();
+          assertThat(cluster.nodes())
+              .filteredOn(node -> stores.isReady(node) && node.peers().isCoordinator())
+              .extracting(SimulatedNode::id)
+              .containsExactly("n0", "n1");
         });
   }
 
