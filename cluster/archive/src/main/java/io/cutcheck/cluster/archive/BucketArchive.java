@@ -42,7 +42,12 @@ public final class BucketArchive implements LogArchive {
     return bucket.location();
   }
 
-  /** Whether this very block is in the bucket, which shows that the bucket is the cluster's. */
+  /** Puts one, for the nodes of this block's cluster. */
+  public BucketChallenge challenge(LogBlock block) throws IOException {
+    return new BucketChallenge(log, block);
+  }
+
+  /** Whether this very block is in the bucket. */
   public boolean has(BlockHome home, BlockId id) throws IOException {
     return home instanceof Generation generation
         && log.block(generation.number(), id.position())

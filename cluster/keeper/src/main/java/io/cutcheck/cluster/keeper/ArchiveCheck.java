@@ -11,28 +11,39 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Shows that a node has the cluster's bucket, or like the cluster none, by finding the newest block
- * there. Until then none of its commands is carried out, since they may name files that it stored.
+ * there, and then by {@link SharedBucket}. Until then none of its commands is carried out, since
+ * they may name files that it stored.
  */
 final class ArchiveCheck {
   private final LogArchive archive;
   private final KeeperChoice keepers;
   private final HeardPosition heard;
+  private final WatchPoller poller;
+  private final SharedBucket shared;
   private final Lock checking = new ReentrantLock();
   private volatile long checked;
+  private volatile long missesChecked;
   private volatile NotServing mismatch;
 
-  ArchiveCheck(LogArchive archive, KeeperChoice keepers, HeardPosition heard) {
+  ArchiveCheck(
+      LogArchive archive,
+      KeeperChoice keepers,
+      HeardPosition heard,
+      WatchPoller poller,
+      SharedBucket shared) {
     this.archive = archive;
     this.keepers = keepers;
     this.heard = heard;
+    this.poller = poller;
+    this.shared = shared;
   }
 
   /** Zero if the node has heard of no cluster. */
   long checkedCluster() throws IOException, InterruptedException {
-    if (checked != heard.cluster()) {
+    if (isDue()) {
       checking.lockInterruptibly();
       try {
-        if (checked != heard.cluster()) {
+        if (isDue()) {
           check();
         }
       } finally {
@@ -42,7 +53,12 @@ final class ArchiveCheck {
     return checked;
   }
 
+  private boolean isDue() {
+    return checked != heard.cluster() || missesChecked != shared.misses();
+  }
+
   private void check() throws IOException, InterruptedException {
+    long misses = shared.misses();
     for (byte[] encoded : keepers.call(LogCall.NEWEST, heard.caller()).encoded()) {
       LogBlock newest = LogBlock.decode(encoded);
       mismatch = mismatch(newest).map(NotServing::refused).orElse(null);
@@ -50,6 +66,7 @@ final class ArchiveCheck {
         throw mismatch;
       }
       checked = newest.id().cluster();
+      missesChecked = misses;
     }
   }
 
@@ -63,17 +80,24 @@ final class ArchiveCheck {
         : Optional.empty();
   }
 
-  private Optional<String> mismatch(LogBlock newest) throws IOException {
+  private Optional<String> mismatch(LogBlock newest) throws IOException, InterruptedException {
     Optional<String> medium = otherMedium(archive, newest);
     if (medium.isPresent() || !(archive instanceof BucketArchive bucket)) {
       return medium;
     }
     return bucket.has(newest)
-        ? Optional.empty()
+        ? shared.whyNotJoin(newest, leader())
         : Optional.of(
             "this node's bucket lacks the cluster's "
                 + newest
                 + ". Give it the same --store as the others");
+  }
+
+  private String leader() throws NotServing {
+    if (poller.leadership() instanceof LogCall.Leadership known) {
+      return known.leader();
+    }
+    throw NotServing.forNow("this node has not yet heard who leads the catalog");
   }
 
   boolean hasFailed() {

@@ -84,8 +84,9 @@ public final class CatalogService implements AutoCloseable {
             around.sessionTimeout(),
             level);
     continuity = new Continuity(context, around.arbiter());
-    election = new KeeperElection(context, around.arbiter(), continuity);
-    new LeaderEndpoints(context, election).addTo(calls);
+    var shared = new SharedBucket(context);
+    election = new KeeperElection(context, around.arbiter(), continuity, shared);
+    new LeaderEndpoints(context, election, shared).addTo(calls);
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
     KeeperRows.serve(context);
@@ -98,7 +99,7 @@ public final class CatalogService implements AutoCloseable {
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
     var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
-    archiveCheck = new ArchiveCheck(around.archive(), keepers, heard);
+    archiveCheck = new ArchiveCheck(around.archive(), keepers, heard, poller, shared);
     client = new CatalogClient(context, keepers, heard, poller, archiveCheck);
     endpoints.addAll(calls.endpoints());
     endpoints.addAll(around.archive().endpoints());

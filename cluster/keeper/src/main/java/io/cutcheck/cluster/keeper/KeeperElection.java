@@ -27,6 +27,7 @@ final class KeeperElection {
   private final LogContext context;
   private final Arbiter arbiter;
   private final Continuity continuity;
+  private final SharedBucket shared;
   private final Pulse changed;
   private volatile KeeperRole role = NO_KEEPER;
   private volatile Arbiter.Session session;
@@ -34,10 +35,11 @@ final class KeeperElection {
   private boolean hasJustLed;
   private volatile Long gaveWayAtNanos;
 
-  KeeperElection(LogContext context, Arbiter arbiter, Continuity continuity) {
+  KeeperElection(LogContext context, Arbiter arbiter, Continuity continuity, SharedBucket shared) {
     this.context = context;
     this.arbiter = arbiter;
     this.continuity = continuity;
+    this.shared = shared;
     changed = new Pulse(context.clock());
   }
 
@@ -120,6 +122,7 @@ final class KeeperElection {
     boolean lags =
         context.replica().last() == null || !(role instanceof Follower known && known.wasCurrent());
     return (hasJustLed ? TURNS_AFTER_LEADING : 0)
+        + (shared.wasDenied() ? 2 * TURNS_AFTER_LEADING : 0)
         + (lags ? 2 : 0)
         + (context.peers().leadsEnsemble() ? 1 : 0);
   }
@@ -140,7 +143,7 @@ final class KeeperElection {
   private void lead(Arbiter.Session in) throws InterruptedException {
     LOG.info("this keeper leads the catalog");
     hasJustLed = true;
-    var term = new Leader(context, in, continuity, changed, this::givesWay);
+    var term = new Leader(context, in, continuity, shared, changed, this::givesWay);
     become(term);
     var over = new CountDownLatch(1);
     context

@@ -26,6 +26,7 @@ final class Leader implements KeeperRole {
   private final LogContext context;
   private final Arbiter.Session session;
   private final Continuity continuity;
+  private final SharedBucket shared;
   private final Pulse changed;
   private final BooleanSupplier givesWay;
   private final Upstream self;
@@ -38,12 +39,14 @@ final class Leader implements KeeperRole {
       LogContext context,
       Arbiter.Session session,
       Continuity continuity,
+      SharedBucket shared,
       Pulse changed,
       BooleanSupplier givesWay) {
     this.givesWay = givesWay;
     this.context = context;
     this.session = session;
     this.continuity = continuity;
+    this.shared = shared;
     this.changed = changed;
     self = new Upstream(context.self(), context);
     electedAtNanos = context.clock().nanoTime();
@@ -87,7 +90,7 @@ final class Leader implements KeeperRole {
   /** Returns when it steps down. */
   void run() throws IOException, InterruptedException {
     var chain = new ChainWriter(context, session);
-    var start = new LeaderStart(context, chain, continuity);
+    var start = new LeaderStart(context, chain, continuity, shared);
     var blankMembers = new HashSet<Member>();
     long since = context.clock().nanoTime();
     while (!session.hasEnded()) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.archive.BucketChallenge;
 import io.cutcheck.cluster.archive.LogBlock;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,11 +16,13 @@ final class LeaderEndpoints {
 
   private final LogContext context;
   private final KeeperElection election;
+  private final SharedBucket shared;
   private final RequestBatcher.Shared<Leader> proof;
 
-  LeaderEndpoints(LogContext context, KeeperElection election) {
+  LeaderEndpoints(LogContext context, KeeperElection election, SharedBucket shared) {
     this.context = context;
     this.election = election;
+    this.shared = shared;
     proof = RequestBatcher.shared(context.tasks(), LogCall.HANDLERS_PATIENCE, this::prove);
   }
 
@@ -106,9 +109,13 @@ final class LeaderEndpoints {
   }
 
   /** ZooKeeper has chosen the block, so anybody may put it into the archive. */
-  private boolean confirm(LogCall.Blocks chosen) throws InterruptedException {
+  private boolean confirm(LogCall.Blocks chosen) throws IOException, InterruptedException {
+    LogBlock block = LogBlock.decode(chosen.encoded().getFirst());
+    if (BucketChallenge.isQuestion(block)) {
+      return shared.finds(block);
+    }
     try {
-      context.archive().confirm(LogBlock.decode(chosen.encoded().getFirst()));
+      context.archive().confirm(block);
       return true;
     } catch (IOException e) {
       return false;

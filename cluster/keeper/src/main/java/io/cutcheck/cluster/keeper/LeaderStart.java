@@ -20,13 +20,15 @@ final class LeaderStart {
   private final LogContext context;
   private final ChainWriter chain;
   private final Continuity continuity;
+  private final SharedBucket shared;
   private final long sinceNanos;
   private boolean headIsNewest;
 
-  LeaderStart(LogContext context, ChainWriter chain, Continuity continuity) {
+  LeaderStart(LogContext context, ChainWriter chain, Continuity continuity, SharedBucket shared) {
     this.context = context;
     this.chain = chain;
     this.continuity = continuity;
+    this.shared = shared;
     sinceNanos = context.clock().nanoTime();
   }
 
@@ -71,6 +73,9 @@ final class LeaderStart {
       context
           .archive()
           .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);
+    }
+    if (shared.whyNotLead(head).orElse(null) instanceof String why) {
+      throw new Unavailable(why);
     }
     context.archive().confirm(head, chain.copies());
     if (!head.id().equals(replica.last())) {

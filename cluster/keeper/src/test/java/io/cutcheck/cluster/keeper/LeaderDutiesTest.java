@@ -194,6 +194,85 @@ class LeaderDutiesTest {
         });
   }
 
+  /** The copy is one way, and has each object sooner than any request could see it. */
+  private static void restartOnAMirror(SimulatedLog log, String node) throws Exception {
+    var mirror = new MemoryBucket(true);
+    log.cluster
+        .clients()
+        .repeat(
+            "mirroring", Duration.ofMillis(5), () -> mirror.objects().putAll(log.bucket.objects()));
+    log.kill(node);
+    log.otherStores.put(node, Optional.of(mirror));
+    log.start(node);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n3", "n0", "n0 n1", "n0 n1 n2"})
+  void nodesOnAMirrorOfTheBucketNeitherWriteNorLead(String moved) {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.BUCKET);
+          List<String> nodes = List.of(moved.split(" "));
+          for (String node : nodes) {
+            restartOnAMirror(log, node);
+            cluster.clock().sleep(Duration.ofSeconds(15));
+            assertThatThrownBy(() -> log.execute(node, new Ledger.Append("lost", 0)))
+                .hasMessageContaining("--store-endpoint");
+            assertThat(log.service(node).whyNotReady()).isPresent();
+          }
+
+          log.otherStores.clear();
+          for (String node : nodes) {
+            log.kill(node);
+          }
+          log.startAll();
+          log.awaitWhole();
+          assertThat(log.read("n0", new Ledger.All())).hasSize(1);
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          assertThat(log.bucket.objects().keySet()).noneMatch(key -> key.matches(".*/[0-9]{19}"));
+        });
+  }
+
+  @Test
+  void aBucketThatReturnsAfterTheKeepersHaveMovedToItsMirrorIsRefused() {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.BUCKET);
+          log.withoutBucket.addAll(log.nodes);
+          for (String node : log.keepers()) {
+            restartOnAMirror(log, node);
+            log.withoutBucket.remove(node);
+          }
+          cluster.clock().sleep(Duration.ofSeconds(60));
+          log.execute(log.arbiter.leader().orElseThrow(), new Ledger.Append("second", 0));
+
+          log.withoutBucket.clear();
+
+          assertThatThrownBy(() -> log.execute("n3", new Ledger.Append("lost", 0)))
+              .hasMessageContaining("--store");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderThatTheBucketKeepsWaitingGivesWayOnlyIfTheFaultIsItsOwn(boolean itsOwn) {
+    SimulatedCluster.playMany(
+        5,
+        cluster -> {
+          SimulatedLog log = founded(cluster, 4, Home.BUCKET);
+          cluster.clock().sleep(Duration.ofSeconds(12));
+          String leader = log.arbiter.leader().orElseThrow();
+          for (String node : itsOwn ? List.of(leader) : log.nodes) {
+            log.bucketDelays.put(node, Duration.ofMillis(itsOwn ? 30_000 : 1700));
+          }
+          assertThat(log.execute("n3", new Ledger.Append("second", 0)).number()).isEqualTo(2);
+          cluster.clock().sleep(Duration.ofSeconds(20));
+          assertThat(log.arbiter.leader().orElseThrow().equals(leader)).isEqualTo(!itsOwn);
+        });
+  }
+
   @ParameterizedTest
   @EnumSource(Home.class)
   void anOriginsRowsComeBeforeBlockOneThoughItIsKilledAfterStoringThem(Home home) {

@@ -57,6 +57,7 @@ final class SimulatedLog {
   final Map<String, Integer> levels = new HashMap<>();
   final Map<String, Optional<MemoryBucket>> otherStores = new HashMap<>();
   final Set<String> withoutBucket = new HashSet<>();
+  final Map<String, Duration> bucketDelays = new HashMap<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
   String ensemble = "n0,n1,n2";
   Origin origin = Origin.NONE;
@@ -167,6 +168,9 @@ final class SimulatedLog {
   private void pass(SimulatedNode node, String verb, Runnable effect)
       throws IOException, InterruptedException {
     sleepUpTo(Duration.ofMillis(15));
+    if (bucketDelays.get(node.id()) instanceof Duration delay) {
+      cluster.clock().sleep(delay);
+    }
     if (node.isKilled() || withoutBucket.contains(node.id())) {
       throw new Unavailable("the bucket does not answer");
     }

@@ -1,0 +1,118 @@
+package io.cutcheck.cluster.keeper;
+
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.BucketChallenge;
+import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.peer.Member;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Shows that this node's writes reach the bucket that the others read, which no read can tell from
+ * a mirror of it. A node is admitted once an admitted one has found its {@link BucketChallenge}.
+ * The first is a leader whom nobody contradicts.
+ */
+final class SharedBucket {
+  /** A challenge that a leader of 3.0 does not find holds up its next block for a second. */
+  private static final Duration AFTER_REFUSAL = Duration.ofSeconds(10);
+
+  private record Denial(String why, long atNanos) {}
+
+  private final LogContext context;
+  private final AtomicLong misses = new AtomicLong();
+  private volatile long admittedTo;
+  private volatile Denial denial;
+
+  SharedBucket(LogContext context) {
+    this.context = context;
+  }
+
+  /** Empty if the node is admitted to that block's cluster. */
+  Optional<String> whyNotJoin(LogBlock newest, String leader)
+      throws IOException, InterruptedException {
+    Optional<String> why = ask(newest, List.of(leader));
+    if (why.isEmpty() && admittedTo != newest.id().cluster()) {
+      throw NotServing.forNow("the catalog's leader has not yet looked for this node's writes");
+    }
+    return why;
+  }
+
+  /** The same for a keeper that is about to write blocks. */
+  Optional<String> whyNotLead(LogBlock head) throws IOException, InterruptedException {
+    List<String> others =
+        context.peers().all().stream()
+            .map(Member::id)
+            .filter(id -> !id.equals(context.self()))
+            .toList();
+    Optional<String> why = head.position() == 1 ? Optional.empty() : ask(head, others);
+    if (why.isEmpty()) {
+      admit(head);
+    }
+    return why;
+  }
+
+  private Optional<String> ask(LogBlock block, List<String> nodes)
+      throws IOException, InterruptedException {
+    if (admittedTo == block.id().cluster()
+        || nodes.isEmpty()
+        || !(context.archive() instanceof BucketArchive bucket)) {
+      admit(block);
+      return Optional.empty();
+    }
+    if (denial instanceof Denial last
+        && !context.clock().hasElapsed(AFTER_REFUSAL, last.atNanos())) {
+      return Optional.of(last.why());
+    }
+    Map<String, Boolean> found;
+    try (BucketChallenge challenge = bucket.challenge(block)) {
+      found = context.ask(nodes, LogCall.CONFIRM, LogCall.Blocks.of(List.of(challenge.question())));
+    }
+    if (found.containsValue(true)) {
+      admit(block);
+    } else if (!found.isEmpty()) {
+      String why =
+          "%s can't see what %s writes to %s, so one of them has a copy of the bucket. Give every node the same --store and --store-endpoint"
+              .formatted(String.join(", ", found.keySet()), context.self(), bucket.location());
+      denial = new Denial(why, context.clock().nanoTime());
+      return Optional.of(why);
+    }
+    return Optional.empty();
+  }
+
+  private void admit(LogBlock block) {
+    admittedTo = block.id().cluster();
+    denial = null;
+  }
+
+  /**
+   * How many challenges this node has not found. If its bucket was down, the sender may lead now.
+   */
+  long misses() {
+    return misses.get();
+  }
+
+  boolean wasDenied() {
+    return denial != null;
+  }
+
+  /** Answers another node's challenge, and fails if this one can't tell. */
+  boolean finds(LogBlock question) throws IOException {
+    if (admittedTo == question.id().cluster()
+        && context.archive() instanceof BucketArchive bucket) {
+      boolean found = false;
+      try {
+        found = bucket.has(question.home(), question.previous());
+        return found;
+      } finally {
+        if (!found) {
+          misses.incrementAndGet();
+        }
+      }
+    }
+    throw NotServing.forNow(context.self() + " is not known to have the cluster's bucket");
+  }
+}
