@@ -4,32 +4,30 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Could lose data**
 
-- A pack whose runs 3.0 has declared lost still expires if it turns up.
-- If the keepers lose their rows while a node of an abandoned restore has higher positions, `--force` takes that restore. A forced rebuild that a keeper of 3.0 leads has 3.0's gaps.
-- `ForgottenRuns` drops logs that are now rejected, and compares a second cluster's stamps with the first one's deletions.
-- A machine that is left alone acknowledges changes until the other's session has ended. A zone's only node that answers a passing 503 leaves that block in one zone.
-- On a bucket that ignores `If-None-Match`, a late put can break the archive's chain.
+- A forced rebuild that a keeper of 3.0 leads has 3.0's gaps.
+- `ForgottenRuns` leaves out a run that is beyond every node's present limits, and only logs that.
+- While the only zone left takes new runs, its loss loses them. They spread within 10 s of another's return (`SpreadTest`).
+- A copy of the bucket that lacks only the last block and its logs may be accepted.
+- A machine that is left alone acknowledges changes until the other's session has ended.
 
 **Could pass falsely**
 
-- Blank nodes on a bucket that has runs but no archive were once ready, and answered 404.
-- A leader of 3.0 drops a night's `withheld` failures.
-- A misnamed log with an unknown key, one in `{"MESSAGE": …}`, and a `.tar.gpg`, were each once ignored in silence.
-- Where every night has one name, a muted fingerprint may hide the history of its question's others.
-- A link still fills a batch through a node of 3.0. `register_clients_are_ordered` needs only one ordered pair.
+- A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
+- A keeper of 3.0 knows no earlier attempts of a night, so in mid-upgrade one that is deleted and sent again may pass, as under 3.0.
+- A link still fills a batch through a node of 3.0. One early message between two clients satisfies `*_clients_are_ordered`.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
 **Others**
 
-- A run that 3.0 has stored can still strand on small nodes.
-- An earlier engine's lost report stays 503 if its witness is not found again. Its open questions could be decided apart from it.
 - After a node's death, the longest wait of a full-size run is [8 s more than under 3.0](promise-checks.md#a-night-with-a-killed-node).
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
 - An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
-- With three zones, a full holder that is alone in its zone may never be replaced.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.
-- All teams' writers share one allowance of memory. A cluster refuses a suite of over 500,000 tokens that `check` takes.
+- All teams' writers share one allowance of memory.
 - Importing 20,000 spans of one millisecond did not end in 200 s.
+- `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so. Through a newer node, a healthy cluster with keepers of 3.0 answered it with 503.
+- A killed `highest` seems to redo its finished searches. A run's second expiry may cancel its open job.
+- Draining a node that is never ready may hang.
 - Under a load of 200, `scripts/test-image` failed on ZooKeeper's line "Unsuccessful handshake".
 
 ## Leads that did not show
