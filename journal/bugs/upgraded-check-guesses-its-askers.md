@@ -16,11 +16,13 @@ For unfinished checks of 3.0, a deleted batch could not cancel that of its pinne
 
 A deleted batch counts as an asker of its kept runs. The blocks in the rows tell the other two cases: the run is an asker if the job came with the run, and its first or last request was no upload to a batch. And an upload that made the job is its only asker.
 
-One case stays open. 3.0 kept only the block of the last request, so a check that a batch's order asked for twice has the same rows as one that the run's own `PUT …/checks` and that order asked for. Likewise a request between two batches' uploads leaves no trace. Either answer breaks P67 for one of each pair. An order's job now goes on unless its last request has made it, and it has not moved since. So the batch can't cancel one that it had asked for twice, or that has changed its node; `DELETE` on the run's check does. A batch can still stop what the run asked for between two batches' uploads, or after that batch had cancelled it. The verdict is then `cancelled`, which never passes, and asking again resumes it.
+One case stays open. 3.0 kept only the block of the last request, so a check that a batch's order asked for twice has the same rows as one that the run's own `PUT …/checks` and that order asked for. Likewise a request between two batches' uploads leaves no trace. Either answer breaks P67 for one of each pair. Keeping every such job would leave each `recheck` of 3.0 without a way to cancel its batch, which the audit's `cancel_endless` demands. So the batch stops it: the verdict is `cancelled`, which never passes, and asking again resumes it.
+
+We tried to let an order's job go on unless its last request had made it (a4a2f63d). An independent test of that showed that an orderly stop hides this too, so that after a rolling upgrade hardly any batch could cancel its recheck. It also left two wrong cancellations. It was undone.
 
 ## Test
 
-`SharedRunsTest.oneOfAPinnedRunIsWantedByItsDeletedBatch`, which fails without the fix. So do `anOrderOfVersion3IsCancelledOnlyIfNobodyElseCanHaveAsked`, `aBatchDoesNotCancelWhatTheRunWasAskedUnderVersion3` and `aBatchCancelsWhatItHadResumedUnderVersion3`. `open-bugs/upgraded-check-guesses-its-askers` shows what is left.
+`SharedRunsTest.oneOfAPinnedRunIsWantedByItsDeletedBatch`, which fails without the fix. So do `aBatchDoesNotCancelWhatTheRunWasAskedUnderVersion3` and `aBatchCancelsWhatItHadResumedUnderVersion3`. `open-bugs/upgraded-check-guesses-its-askers` shows what is left.
 
 ## Cost
 

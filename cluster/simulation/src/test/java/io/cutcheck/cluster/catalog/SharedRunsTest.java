@@ -153,23 +153,6 @@ class SharedRunsTest {
     assertThat(statuses()).isEqualTo("rr");
   }
 
-  @ParameterizedTest
-  @CsvSource({"run batch, rr", "batch run, rr", "batch, cc"})
-  void anOrderOfVersion3IsCancelledOnlyIfNobodyElseCanHaveAsked(String askers, String statuses) {
-    client.run(client.upload("r", "logs", "b", null, Map.of()));
-    for (String asker : askers.split(" ")) {
-      if ("run".equals(asker)) {
-        client.run(new AskCheck(client.now(), "r", "s"));
-      } else {
-        client.run(client.order(OrderRow.Kind.CHECK, "b"));
-      }
-    }
-    dropWishes();
-
-    cancel("b");
-    assertThat(statuses()).isEqualTo(statuses);
-  }
-
   @Test
   void aBatchCancelsWhatItHadResumedUnderVersion3() {
     client.run(client.upload("r", "first"));

@@ -50,19 +50,15 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
   }
 
   /**
-   * Whether the job's first or its last request may have been the run's own. One that came with the
-   * run tells by the pin, which is as old as the run until somebody sets it. Any other is cleared
-   * only if its last request has made it.
+   * Whether the job came with the run, and its first or its last request was none of these uploads.
+   * The pin is as old as the run until somebody sets it.
    */
   private static boolean hasUnexplainedRequest(
       RunRow run, CheckRow check, Collection<Long> uploads) {
-    if (!check.hasJob()) {
-      return false;
-    }
-    long last = check.cancellation().at();
-    return check.claim().origin() == JobOrigin.UPLOAD
-        ? Collections.min(uploads) > run.pin().at() || !uploads.contains(last)
-        : check.claim().since() != last;
+    return check.hasJob()
+        && check.claim().origin() == JobOrigin.UPLOAD
+        && (Collections.min(uploads) > run.pin().at()
+            || !uploads.contains(check.cancellation().at()));
   }
 
   private static long lastUpload(Rows rows, String batch, String run) {
