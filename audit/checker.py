@@ -655,3 +655,6 @@ def the_audit_saw_work(history):
     for op, status in ("upload", 201), ("upload", 422), ("report", 200), ("ask", 200), ("logs", 200), ("summary", 200):
         if not any(call["status"] == status for call in history.calls(op)):
             yield f"no {op} was answered with {status}", {}
+    singles = [fault for fault in history.calls("fault") if fault["kind"] == "singles_and_power_loss"]
+    if singles and all(fault["detail"].startswith("0 of ") for fault in singles):
+        yield "no single upload was packed, so no such pack lost power", singles[0]

@@ -367,7 +367,7 @@ BREACHES = {
     "copies_are_on_disk": [("census", dict(short=["r"]))],
     "nodes_come_back": [("census", dict(op="stuck"))],
     "attacks_are_repelled": [("attack", dict(repelled=False))],
-    "the_audit_saw_work": [("broken", dict(status=0))],
+    "the_audit_saw_work": [("broken", dict(status=0)), ("crash point", dict(kind="singles_and_power_loss", detail="0 of 9 runs are in packs"))],
 }
 
 
