@@ -105,7 +105,8 @@ class RecoveryFaults(Faults):
         An upload that got no answer, a pack's rewrite, or a deleted run of the same name and bytes may leave a spare copy there.
         """
         tars, history = self.clients.tars(), self._history()
-        tried, reused = history.attempts, {call["run"] for call in history.calls("former_upload")}
+        tried = history.attempts
+        reused = {former["run"] for former in history.calls("former_upload") if any(call["tar"] == former["tar"] for call in tried[former["run"]])}
         aside = set().union(*(machine.digests_in((machine.data / "store/set-aside").glob("*/*")) for machine in self.lab.machines))
         suspects = {run: digests for run, digests in tars.items() if not aside.isdisjoint(digests)}
         spare = reused | {run for run in suspects if any(call["status"] != 201 or "among" in call for call in tried[run])}
