@@ -3,6 +3,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import stored
 from faults import SESSION_SECONDS, REPAIR_SECONDS, Faults
 from record import now
 
@@ -32,12 +33,19 @@ class NetworkFaults(Faults):
         with ThreadPoolExecutor(4) as pool:
             return {run: replicas for run, replicas in zip(runs, pool.map(of, runs)) if replicas}
 
+    def _packs(self, runs):
+        """For each run, the packs' files that have its logs, on any disk. A rewrite keeps the folder, and a repair the file's name too."""
+        tars = self.clients.tars()
+        packs = [(path.name, it.digests_in([path])) for it in self.lab.machines for path in it.files_in_use() if path.parent.name.startswith(stored.PACK_PREFIX)]
+        return {run: {name for name, digests in packs if not digests.isdisjoint(tars[run])} for run in runs}
+
     def broken_links(self, machine):
         self.restore("before links broke")
         tars = self.clients.tars()
         copies = self.lab.copies(tars)
-        lasting = sorted(tars.keys() - self.clients.thinned)
-        listed = self._replicas(random.sample(lasting, min(len(lasting), SURVEYED_RUNS)))
+        surveyed = random.sample(sorted(tars), min(len(tars), SURVEYED_RUNS))
+        packs = self._packs([run for run in surveyed if run in self.clients.thinned])
+        listed = self._replicas(surveyed)
         settled = {run: replicas for run, replicas in listed.items() if len(replicas) == 3 and replicas <= copies[run]}
         detail, unable_to_call = self._break_links(machine)
         replaceable = {machine.name} if unable_to_call >= 2 else set()
@@ -48,8 +56,9 @@ class NetworkFaults(Faults):
         finally:
             self._heal_network()
         after = self._replicas(settled)
-        moved = {run: [sorted(settled[run]), sorted(new)] for run, new in after.items() if settled[run] - new - replaceable}
-        counts = dict(runs=len(settled), compared=len(after), count=len(moved))
+        rewritten = {run for run, names in self._packs(packs).items() if len(names | packs[run]) > 1}  # A new pack may go to any nodes.
+        moved = {run: [sorted(settled[run]), sorted(new)] for run, new in after.items() if settled[run] - new - replaceable and run not in rewritten}
+        counts = dict(runs=len(settled), compared=len(after), count=len(moved), thinned=len(packs), rewritten=len(rewritten))
         self.lab.record.write(op="replicas", end=now(), **counts, moved=dict(list(moved.items())[:5]))
         self.restore("after links were mended")
         return detail
