@@ -89,6 +89,11 @@ class Faults:
             time.sleep(0.3)
         return entry
 
+    def _upload_to_each(self, *spared):
+        """Or the next fault could stop a node before any client has called it again, and that would count as the last one's silence."""
+        for machine in self.lab.others(*spared):
+            self._persist(lambda url: self.clients.upload_new(url, random, self.operator), machines=[machine])
+
     def _wait(self, least_seconds=SESSION_SECONDS + 1, most_seconds=SESSION_SECONDS + 6):
         time.sleep(self.rng.uniform(least_seconds, most_seconds))
 

@@ -35,6 +35,7 @@ class RestartFaults(Faults):
             for run in runs:
                 self._persist(lambda url: api.upload(url, run, sample, suite, batch=run))
             self.kill(machine)
+            self._upload_to_each(machine)
             for run in runs:
                 self._persist(lambda url: api.report(url, run, suite, wait=5), is_settled)
                 self._persist(lambda url: api.cancel(url, f"/v1/runs/{run}/checks/{suite}", run, suite))
