@@ -656,3 +656,26 @@ Every run was decided, and every verdict was the planted one.
 | the longest wait of a run | 19.4 s (18.8 to 22.1) | 27.7 s (23.5 to 28.0) |
 
 So the checks of hashes and copies cost about 3% of processor time. The longer wait has not been traced.
+
+## The long forms of `run`, on 3.1
+
+Somebody who wrote none of the product made these, on seven cores. **One audit at full pace fills those.** Beside a second, 75 threads wanted them, long searches came faster than they ended,
+and reading back after a rebuild, which waits for each search, took a quarter of an hour. So three runs were stopped, and are no pass. None reached the attacks, and all but the first had `--no-attacks`. The commit is the program's.
+
+| commit | `run` with | calls, faults | result |
+| --- | --- | --- | --- |
+| `14c38cdf` | `--deck all --recovery --zones 3 --nodes 6 --expiry --seed 510101` | 45,574, 17 | **no pass**: stopped after 15 of the deck's 51, and read back with `audit close`. **34 of 35**: `no_job_is_lost`, below |
+| `14c38cdf` | `--deck archive --teams --seed 510102` | 89,768, 3 | **no pass**: stopped in its fourth fault, after the rebuild from a snapshot had given back all 2,661 runs. But for the closing reads and the last night's delivery, no rule was broken |
+| `14c38cdf` | `--deck third --recovery --expiry --zones 3 --seed 101206` | 103,915, 6 | **no pass**: stopped at the end of `catalog_lost`, before `drained_nodes_destroyed`, `damaged_uploads` and the expiry. But for the closing reads, no rule was broken. Nothing was set aside after `catalog_restored` |
+| `14c38cdf` | `--ceph --recovery --pace 3 --seed 102201 --kinds kill_ceph most_nodes_destroyed pause_gateway second_cluster`, and `failing_question` three times | 35,926, 14 | 38 of 38 |
+| `71298854` | `--deck bursts --seed 510103` | 46,695, 11 | 32 of 32, with 9,753 runs |
+| `71298854` | `--short --nodes 4 --zones 3 --expiry --pace 3 --seed 510104 --kinds broken_links failing_question singles_and_power_loss` | 4,443, 9 | 35 of 35. Of 322 single uploads 321 were in packs |
+| `71298854` | `--short --nodes 5 --pace 3 --seed 510106 --kinds rewrite_and_power_loss broken_links` | 4,075, 2 | **29 of 30**, by a slip in the new survey of replicas: it knew a pack by its folder, which a rewrite keeps. The disks had each of the five runs that it named in a file written during the fault, without its deleted neighbours |
+| `71298854` | the same, with packs known by their files | 3,859, 2 | 30 of 30. Of the 200 surveyed runs 94 had lost a neighbour, and 49 were rewritten meanwhile |
+| `71298854` | `--seed 510107 --kinds many_files_and_loss singles_and_power_loss` | | **no pass**: it had not ended in time |
+
+**In seed 510101, 99 jobs had not finished** when the closing reads, which wait 180 s, came to them. None was forgotten: each report got 200 and had one question still `running`. Of them 93 were the long searches, and 6 were of large runs.
+The two whose logs were read were still saving checkpoints. The overload is the likely cause: in seed 101206 the open jobs fell from about 100 to under 10 while it had the cores to itself, and rose to 150 beside the next audit.
+**That is no proof, and the seed has not been run alone.**
+
+Not run on 3.1: the other 36 faults of that deck, but for `broken_links`, `failing_question`, `warm_rolling_restart`, `lost_reports` and `unread_damage`; four of the archive's eight; the long attacks; the long expiry; and a bucket with its whole deck or at full pace.
