@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -111,18 +113,35 @@ final class MuteRates {
     return measured;
   }
 
-  /** Those that were seen earlier, and an issue's other failures at their first night's rate. */
+  /**
+   * Those that were seen earlier, and an issue's other failures at their lowest rate up to the
+   * first whole night that has them.
+   */
   static List<MutedFailure> firstSeen(
       List<MutedFailure> issue, List<MutedFailure> earlier, List<Night> nights) {
     Set<Way> ways = issue.stream().map(Way::of).collect(Collectors.toCollection(HashSet::new));
     earlier.forEach(it -> ways.remove(Way.of(it)));
-    var found = new ArrayList<>(earlier);
+    var lowest = new LinkedHashMap<Way, Rate>();
     for (Night night : nights) {
       Sample sample = Sample.of(night, ways);
-      sample.failed.keySet().forEach(way -> found.add(way.at(sample.rate(way), null)));
-      ways.removeAll(sample.failed.keySet());
+      for (Way way : sample.failed.keySet()) {
+        lowest.merge(way, sample.rate(way), BinaryOperator.minBy(Rate.LOWEST_FIRST));
+      }
+      if (night.whole()) {
+        ways.removeAll(sample.failed.keySet());
+      }
     }
+    var found = new ArrayList<>(earlier);
+    lowest.forEach((way, rate) -> found.add(way.at(rate, null)));
     return found;
+  }
+
+  /** Those of {@link #firstSeen} that no later night or run can change. */
+  static List<MutedFailure> settled(
+      List<MutedFailure> seen, List<MutedFailure> earlier, List<Night> nights) {
+    Set<Way> ways = earlier.stream().map(Way::of).collect(Collectors.toCollection(HashSet::new));
+    nights.stream().filter(Night::whole).flatMap(Night::seen).map(Way::of).forEach(ways::add);
+    return seen.stream().filter(it -> ways.contains(Way.of(it))).toList();
   }
 
   /** The first few together, up to one that is plainly of another rate. */

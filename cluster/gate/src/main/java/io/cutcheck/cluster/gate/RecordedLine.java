@@ -34,10 +34,7 @@ record RecordedLine(String name, List<Night> nights, List<MuteOnLine> stored) {
    */
   MuteOnLine fromNights(IssueRow issue) {
     long mutedAt = issue.mute().at();
-    Optional<MuteOnLine> known =
-        stored.stream()
-            .filter(it -> it.issue().equals(issue.id()) && it.mutedAt() == mutedAt)
-            .findFirst();
+    Optional<MuteOnLine> known = stored(issue.id(), mutedAt);
     if (known.isPresent() && known.get().hadIssue()) {
       return known.get();
     }
@@ -63,8 +60,26 @@ record RecordedLine(String name, List<Night> nights, List<MuteOnLine> stored) {
     return issues.stream()
         .filter(issue -> issue.mute().value() != null && !precedes(next, issue))
         .map(this::fromNights)
+        .map(this::settled)
         .filter(it -> !it.rates().isEmpty() && !stored.contains(it))
         .toList();
+  }
+
+  /** Without the first rates that only short nights have given. */
+  private MuteOnLine settled(MuteOnLine all) {
+    if (all.hadIssue() || all.rates().isEmpty() || stored.contains(all)) {
+      return all;
+    }
+    List<MutedFailure> earlier =
+        stored(all.issue(), all.mutedAt()).map(MuteOnLine::rates).orElse(List.of());
+    return new MuteOnLine(
+        all.issue(), all.mutedAt(), false, MuteRates.settled(all.rates(), earlier, nights));
+  }
+
+  private Optional<MuteOnLine> stored(String issue, long mutedAt) {
+    return stored.stream()
+        .filter(it -> it.issue().equals(issue) && it.mutedAt() == mutedAt)
+        .findFirst();
   }
 
   private static boolean precedes(Night night, IssueRow muted) {

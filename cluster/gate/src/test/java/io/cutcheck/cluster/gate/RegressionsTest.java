@@ -201,6 +201,18 @@ class RegressionsTest {
   }
 
   @Test
+  void aShortNightDoesNotSettleTheRateOfAMute() throws Exception {
+    gate(PULL, 2, 2);
+    mute(0);
+    played.add("short", 2, "xy", Map.of(way(0), 2));
+    played.batches.declare(played.now(), "short", MAIN, 40);
+    assertThat(played.gate("short", MAIN)).isEqualTo(3);
+
+    assertThat(List.of(gate(MAIN, 40, 2), gate(MAIN, 40, 2), gate(MAIN, 40, 40)))
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
   void aLineThatGetsAMutedIssueIsHeldToItsFirstRate() throws Exception {
     gate(PULL, 2, 2);
     mute(0);
