@@ -672,7 +672,7 @@ and reading back after a rebuild, which waits for each search, took a quarter of
 | `71298854` | `--short --nodes 4 --zones 3 --expiry --pace 3 --seed 510104 --kinds broken_links failing_question singles_and_power_loss` | 4,443, 9 | 35 of 35. Of 322 single uploads 321 were in packs |
 | `71298854` | `--short --nodes 5 --pace 3 --seed 510106 --kinds rewrite_and_power_loss broken_links` | 4,075, 2 | **29 of 30**, by a slip in the new survey of replicas: it knew a pack by its folder, which a rewrite keeps. The disks had each of the five runs that it named in a file written during the fault, without its deleted neighbours |
 | `71298854` | the same, with packs known by their files | 3,859, 2 | 30 of 30. Of the 200 surveyed runs 94 had lost a neighbour, and 49 were rewritten meanwhile |
-| `71298854` | `--seed 510107 --kinds many_files_and_loss singles_and_power_loss` | | **no pass**: it had not ended in time |
+| `71298854` | `--seed 510107 --kinds many_files_and_loss singles_and_power_loss` | | **no pass**: stopped for time in its closing reads, unjudged. Three copies of 8,750 runs were back 59 s after the loss, and each of 9,697 had two after the power cut |
 
 **In seed 510101, 99 jobs had not finished** when the closing reads, which wait 180 s, came to them. None was forgotten: each report got 200 and had one question still `running`. Of them 93 were the long searches, and 6 were of large runs.
 The two whose logs were read were still saving checkpoints. The overload is the likely cause: in seed 101206 the open jobs fell from about 100 to under 10 while it had the cores to itself, and rose to 150 beside the next audit.
