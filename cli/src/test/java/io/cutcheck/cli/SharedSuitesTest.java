@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,36 @@ class SharedSuitesTest {
         {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}} {"set":{"waits":null}} {}
         """;
     theDeadlockSuitesPassOnlyWhatTheyCanSee(0, handovers.repeat(1500), run);
+  }
+
+  @Test
+  void aLongRunOfOrderedClientsPassesTheRegisterSuite(@TempDir Path run) throws IOException {
+    var logs = new HashMap<String, StringBuilder>();
+    int[] values = new int[3];
+    for (int op = 1; op <= 20_000; op++) {
+      String client = "c" + op % 5;
+      int key = op % 3;
+      values[key] = op % 2 == 0 ? op : values[key];
+      logs.computeIfAbsent(client, _ -> new StringBuilder())
+          .append(
+              """
+              {"send":[{"id":"q%d","to":"s","data":{"kind":"%s","op":%1$d,"key":"k%d","value":%1$d}}]}
+              {"recv":["a%1$d"]}
+              """
+                  .formatted(op, op % 2 == 0 ? "put" : "get", key));
+      logs.computeIfAbsent("s", _ -> new StringBuilder())
+          .append(
+              """
+              {"recv":["q%d"],"send":[{"id":"a%1$d","to":"%s","data":{"kind":"ok","op":%1$d,"value":%d}}]}
+              """
+                  .formatted(op, client, values[key]));
+    }
+    for (var log : logs.entrySet()) {
+      Files.writeString(run.resolve(log.getKey() + ".jsonl"), log.getValue());
+    }
+
+    Ran checked = cutcheck("check", run, "--suite", SUITES.resolve("register.toml"));
+    assertThat(checked.exit()).as(checked.out()).isZero();
   }
 
   @Test
