@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The run's replicas are too small for it, and only one other node is not. */
 class UnequalNodesTest {
@@ -97,6 +99,17 @@ class UnequalNodesTest {
     client.run(new AskCheck(client.now(), "r", "s"));
     assertThat("large".equals(claim().owner())).as("its next job").isEqualTo(moves);
     assertThat(client.problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "q: java.lang.IllegalStateException")
+  void killsAndOtherFailuresSayNothingOfItsSize(String failure) {
+    Client.NODES.forEach(node -> announce(node, 4));
+    announce("large", 16);
+
+    client.run(ChangeClaims.of(client.checks().getFirst(), claim().withAttempts(6, failure)));
+    assertThat(claim().owner()).isNotEqualTo("large");
   }
 
   @Test

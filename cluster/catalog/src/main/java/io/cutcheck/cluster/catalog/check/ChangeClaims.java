@@ -39,6 +39,7 @@ public record ChangeClaims(List<Change> changes) implements Command<List<CheckId
     }
     RunRow run = RunTable.find(tx, id.run(), id.runId()).orElseThrow();
     if (change.wanted.isSetAside()
+        && change.wanted.lackedMemory()
         && !change.seen.moved()
         && NodeLimits.TABLE.get(tx, change.seen.owner()).orElse(null)
             instanceof NodeLimits limits) {

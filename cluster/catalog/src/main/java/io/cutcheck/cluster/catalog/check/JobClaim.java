@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog.check;
 
+import java.util.Locale;
+
 /**
  * Which node is to finish a check. It only saves effort: any node's result would be the same.
  *
@@ -57,6 +59,11 @@ public record JobClaim(
   /** How many attempts it has had beyond those after which it is set aside. Negative before. */
   public int excessAttempts() {
     return attempts - (failure == null ? SET_ASIDE_AFTER_CRASHES : SET_ASIDE_AFTER_FAILURES);
+  }
+
+  /** A kill leaves no failure, and so tells nothing. */
+  boolean lackedMemory() {
+    return failure != null && failure.toLowerCase(Locale.ROOT).contains("memory");
   }
 
   public boolean isSetAside() {
