@@ -78,19 +78,7 @@ record Api(URI node) {
   }
 
   Answer send(String method, String path, BodyPublisher body) throws Exception {
-    Answer answer = send(request(path).method(method, body));
-    if (answer.status() != 503 || !answer.text().contains("could undo one that came")) {
-      return answer;
-    }
-    // On a loaded machine a node may have stood still, and can't tell whether the call has waited.
-    // It must serve one that says when it was sent.
-    Answer position = get("/v1/cluster/position");
-    return position.status() != 200
-        ? position
-        : send(
-            request(path)
-                .method(method, body)
-                .header("Cutcheck-Sent-At", position.json().path("position").asText()));
+    return send(request(path).method(method, body));
   }
 
   HttpRequest.Builder request(String path) {

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.SAME_THREAD)
 class LateCallsTest {
   private static final int PAUSED = 3;
+  private static final String LATE = "if you still mean it";
   private static final String DRAIN = "/v1/cluster/drain";
   private static final String RESIDUE = "(sum(p.x for p in procs) % 1000000007)";
   private static final String ENDLESS = "possibly " + RESIDUE + " * " + RESIDUE + " % 4 == 3";
@@ -157,10 +158,7 @@ class LateCallsTest {
     cluster.api(0).persist(at(run)).is(200);
   }
 
-  /**
-   * {@link Api} repeats such a refusal, so only this would notice if it were the rule. A node that
-   * has just stood still may rightly refuse, which is why there may be several rounds.
-   */
+  /** A node that has just stood still may rightly refuse, so there may be several rounds. */
   @Test
   void plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections() throws Exception {
     String pin = at(stored("plain", "")) + "/pin";
@@ -186,7 +184,6 @@ class LateCallsTest {
         });
   }
 
-  /** {@link Api} repeats such a refusal, so other tests would not notice that it is frequent. */
   @Test
   void soIsEachKindOfWriteAtItsFirstAttempt() {
     var round = new AtomicInteger();
@@ -225,6 +222,7 @@ class LateCallsTest {
   @Test
   void aCallThatSaysWhenItWasSentIsNotRefusedByANodeThatHasJustStoodStill() throws Exception {
     String run = stored("prompt", "");
+    String beforeThePin = sentNow();
     cluster.awaitReady(PAUSED);
     Socket socket;
     cluster.node(PAUSED).pause();
@@ -237,9 +235,14 @@ class LateCallsTest {
     }
     try (socket) {
       // It may have lost its session, which is another reason.
-      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).doesNotContain("undo");
+      assertThat(socket.getInputStream().readAllBytes()).asString(UTF_8).doesNotContain(LATE);
     }
     cluster.awaitReady(PAUSED);
+
+    put(at(run) + "/pin", "").make();
+    try (Socket late = begin(0, delete(at(run) + "/pin"), beforeThePin, true)) {
+      assertThat(late.getInputStream().readAllBytes()).asString(UTF_8).contains(" 503 ", LATE);
+    }
   }
 
   @Test
