@@ -59,6 +59,27 @@ class TwoUsersBrowserTest {
     }
   }
 
+  @Test
+  void theHomePageKeepsNoExcuseOnceItsIssueIsUnmuted() throws Exception {
+    try (var browser = new Browser();
+        var cluster = TestCluster.secured(folder.resolve("cluster"), 1)) {
+      Team pay = team(cluster, "pay");
+      String issue = Team.issueOf(pay.night("mon", "x"));
+      assertThat(pay.command("issues", "pay", "--mute", issue).exit()).isZero();
+      browser.open(cluster.url(0) + "/#/");
+      // With the page's clock stopped, no answer that it keeps ever grows too old.
+      browser.evaluate("void (performance.now = () => 0)");
+      browser.find("#token").sendKeys(cluster.credentials().token(Role.READ), Keys.ENTER);
+      String row = "tr:has(a[href='#/batches/pay-mon'])";
+      browser.awaitText(row, "nothing new");
+
+      assertThat(pay.command("issues", "pay", "--unmute", issue).exit()).isZero();
+
+      browser.awaitText(row, "1 issue not excused");
+      assertThat(browser.evaluate("performance.now()")).isEqualTo(0L);
+    }
+  }
+
   private Team team(TestCluster cluster, String name) throws IOException {
     return new Team(
         name,

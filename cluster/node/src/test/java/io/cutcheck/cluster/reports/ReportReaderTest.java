@@ -55,6 +55,8 @@ class ReportReaderTest {
           ReportReader reader = readerOn(node);
           Found first = checkedRun(catalog, 1);
           Future<Optional<Report>> waiting = node.tasks().submit(() -> reader.await(first, WAIT));
+          Future<Optional<Report>> proving =
+              node.tasks().submit(() -> reader.awaitWithProofs(first, WAIT, () -> false));
           cluster.clock().sleep(Duration.ofSeconds(1));
 
           catalog.execute(new DeleteRun(now(catalog), "run"));
@@ -62,6 +64,7 @@ class ReportReaderTest {
           cluster.clock().sleep(Duration.ofSeconds(3));
 
           assertThat(waiting.resultNow()).isEmpty();
+          assertThat(proving.resultNow()).isEmpty();
           assertThat(reader.find(first.check().id())).isEmpty();
           assertThat(reader.await(second, Duration.ZERO).map(Report::events)).contains(2);
         });
