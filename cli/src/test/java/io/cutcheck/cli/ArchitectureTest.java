@@ -33,6 +33,23 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.cutcheck");
 
+  /** Plain columns, audited indexes, a hash table, and what it takes to read a run. */
+  private static final String SHARED_WITH_THE_CHECKER =
+      """
+      (?x) (Variable|MapVariable|Field|Strings):(name|type|size|get|first|state|value|message
+                                                |carriers|key|isRemoval|keyCount|keyCode|hasIntegerKeys)
+      | Events:(count|first|processCount|processOf)
+      | Labels:codeOf
+      | Messages:(count|deliveries|destination|duplicateCount|firstReceipts|firstSent|receiveEvent
+                 |received|sendEvent|sendsReceived)
+      | Timestamps:(allFixedPoint|exact|firstBeyond64Bits|firstIncomparable|floorAt|floorOf
+                   |fractionOf|has)
+      | TimestampRanks:(count|example|of)
+      | Trace:(events|fields|labels|maps|messages|order|processNames|ranks|sealed|strings
+              |timestampRanks|timestamps|variables)
+      | (HybridTable|ValueType|Traces|RunSource|Limits|RejectedRun|Problem|Code|StoredDoubts):.*
+      """;
+
   @Test
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
@@ -100,14 +117,9 @@ class ArchitectureTest {
             DescribedPredicate.describe(
                 "it is more than a plain column",
                 (JavaAccess<?> access) ->
-                    access
-                            .getTargetOwner()
-                            .getName()
-                            .matches("io\\.cutcheck\\.trace\\.(Variable|MapVariable|Field|Strings)")
-                        && !access
-                            .getName()
-                            .matches(
-                                "name|type|size|get|first|state|value|message|carriers|key|isRemoval|keyCount|keyCode|hasIntegerKeys")))
+                    access.getTargetOwner().getPackageName().startsWith("io.cutcheck.trace")
+                        && !(access.getTargetOwner().getSimpleName() + ":" + access.getName())
+                            .matches(SHARED_WITH_THE_CHECKER)))
         .check(PRODUCT);
   }
 

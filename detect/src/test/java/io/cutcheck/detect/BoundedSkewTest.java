@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 /** Every rule, and the count of cuts, under a bound on clock skew, against brute force. */
 class BoundedSkewTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
-  private static final long RUNS = Long.getLong("runs", 600);
+  private static final long USUAL_RUNS = 600;
+  private static final long RUNS = Long.getLong("runs", USUAL_RUNS);
   private static final int QUERIES_PER_RUN = 12;
 
   @Test
@@ -56,7 +57,9 @@ class BoundedSkewTest {
             changedBySkew.addAndGet(truth.status(query) != unbounded.status(query) ? 1 : 0);
           }
         });
-    assertThat(changedBySkew).hasValueGreaterThan((int) RUNS / 20);
+    // The mean is about one in ten runs, so only the usual seeds can be held to that.
+    boolean isUsual = FIRST_SEED == 0 && RUNS == USUAL_RUNS;
+    assertThat(changedBySkew).hasValueGreaterThan((int) RUNS / (isUsual ? 10 : 20));
   }
 
   @Test

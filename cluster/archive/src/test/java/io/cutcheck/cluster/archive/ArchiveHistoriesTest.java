@@ -15,10 +15,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Random faults under load: every answered block stays, and the archive heals by itself. */
 @Isolated
 class ArchiveHistoriesTest {
-  private static final int HISTORIES = 40;
-
-  /** The rarest shows in one history of 20, and any change to the simulator reshuffles them. */
-  private static final int MOST_HISTORIES_TO_FIND_A_BUG = 400;
+  /**
+   * These must find each planted bug. The rarest shows in one history of 20, and any change to the
+   * simulator reshuffles them.
+   */
+  private static final int HISTORIES = 200;
 
   private static final String WRONG_ANSWER = "(?s).*(one history|no read goes back).*";
 
@@ -52,7 +53,7 @@ class ArchiveHistoriesTest {
   /** The bug may also fail a history in some other way, which does not count. */
   private static void assertSomeAnswerIsWrong(SimulatedCluster.Scenario scenario) {
     assertThat(
-            LongStream.range(0, MOST_HISTORIES_TO_FIND_A_BUG)
+            LongStream.range(0, HISTORIES)
                 .mapToObj(seed -> catchThrowable(() -> SimulatedCluster.play(seed, scenario)))
                 .anyMatch(failure -> failure != null && failure.getMessage().matches(WRONG_ANSWER)))
         .isTrue();
