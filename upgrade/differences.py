@@ -2,47 +2,122 @@
 
 import json
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from lab import KEEPERS, Fixture, Lab, eventually
 from reads import read_settled
 
 ALL = ""
-BEFORE_2_1 = "d6bdd11|0a21eca|54240ace"
+BEFORE_3_0 = "d6bdd11|0a21eca|54240ace|5939ae0c"
 
-# The versions, the path, and the place in the answer, of each difference that is meant.
-MEANT = [
-    # The check was open at the stop, so another engine has finished it.
-    (ALL, r"/runs/unfinished/checks/slow$", r"/engine$|/stats/|/reason/"),
-    (BEFORE_2_1, r"/batches/searches/checks/slow/digest$", r"/groups/0/key$"),
-    ("a69feb80", r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$"),
-    ("a69feb80", r"/batches$", r"/batches/0/changed$"),
+# Whether an old value may have turned into this new one.
+Change = Callable[[Any, Any], bool]
+
+
+def becomes(*values: Any) -> Change:
+    return lambda _, now: now in values
+
+
+def grows_by(more: int) -> Change:
+    return lambda was, now: bool(now == was + more)
+
+
+def gains(run: str) -> Change:
+    return lambda was, now: bool(now == sorted([*was, run]))
+
+
+def any_number(_: Any, now: Any) -> bool:
+    return isinstance(now, int) and now >= 0
+
+
+def newer(was: Any, now: Any) -> bool:
+    return isinstance(now, str) and now > was
+
+
+def is_found(was: Any, now: Any) -> bool:
+    return (was["status"], now["status"]) == (404, 200)
+
+
+def gains_the_expired_run(was: Any, now: Any) -> bool:
+    return [(it["key"], it["count"]) for it in now] == [(EXPIRED, 1)] + [(it["key"], it["count"]) for it in was]
+
+
+EXPIRED = "runs that did not pass have expired"
+RESUMED = r"/runs/unfinished/checks/slow$"
+NOT_ASKED = r"/batches/(tuesday/checks/(other|nightly@v1)|monday/checks/nightly@v2)/"
+AGED = r"/batches/aged/checks/(?!nightly/)"
+TUESDAY = r"/tuesday/checks/nightly.*/digest$"
+NIGHTLY_ISSUES = r"/suites/nightly.*/issues$"
+OTHER_ISSUES = r"/suites/other/issues$"
+
+# The versions, the path, the place in the answer and the change, of each difference that is meant.
+MEANT: list[tuple[str, str, str, Change]] = [
+    # The check was open at the stop, so another engine has finished it, in its own time and at its own position.
+    (ALL, RESUMED, r"/engine$", newer),
+    (ALL, RESUMED, r"/stats/", any_number),
+    ("d6bdd11|0a21eca", RESUMED, r"/reason/key$", becomes("an event changing x")),
+    ("d6bdd11|0a21eca", RESUMED, r"/reason/sentences$", lambda _, now: "n0.jsonl:2" in now[0]),
+    ("d6bdd11|0a21eca", r"/batches/searches/checks/slow/digest$", r"/groups/0/key$", becomes("an event changing x")),
+    ("a69feb80", r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$", any_number),
+    ("a69feb80", r"/batches$", r"/batches/0/changed$", any_number),
     # A report with no verdict names the engine that is running.
-    (ALL, r"/runs/cancelled/checks/slow$", r"/engine$"),
+    (ALL, r"/runs/cancelled/checks/slow$", r"/engine$", newer),
     # These two batches share a run. A check that only the other has asked for no longer counts.
-    (ALL, r"/batches/(tuesday/checks/(other|nightly@v1)|monday/checks/nightly@v2)", r"/body/"),
-    (BEFORE_2_1, r"/batches/(monday|tuesday)$", r"/suites"),
+    (BEFORE_3_0, NOT_ASKED, r"/doubtful$|/notices/[01]/count$", grows_by(1)),
+    (BEFORE_3_0, NOT_ASKED, r"/notices/[01]/runs$", gains("monday-1")),
+    (BEFORE_3_0, NOT_ASKED, r"/(failed|decided)$", becomes(0)),
+    (BEFORE_3_0, NOT_ASKED, r"/(groups|some)$", becomes([])),
+    (BEFORE_3_0, NOT_ASKED, r"/counts/|/peak$", becomes(None)),
+    ("54240ace", r"/batches/monday$", r"/suites$", becomes(["nightly@v1", "other"])),
+    ("54240ace", r"/batches/tuesday$", r"/suites$", becomes(["nightly@v2"])),
+    ("0a21eca", r"/batches/tuesday$", r"/suites$", becomes(["nightly@v2", "other"])),
     # Its expired run is one of its runs for every suite, and not only in one digest.
-    ("5939ae0c", r"/batches/aged/checks/(?!nightly/)", r"/body/(runs|unchecked|doubtful|notices)"),
-    ("5939ae0c", r"/batches/aged/checks/nightly/digest$", r"/notices/0/key$"),
-    # Only a line's nights make a failure old, and there are none yet.
-    (ALL, r"/digest$", r"/body/since$|/body/issues$|/nights"),
-    (ALL, r"/tuesday/checks/nightly.*/digest$", r"/body/issues/"),
-    (ALL, r"/issues$", r"/alarming$"),
-    # The order of a merged issue's symptoms is not promised.
-    (ALL, r"/flaky/(issues|digest)$", r"/symptoms/[0-9]/(question|key|run)$"),
+    ("5939ae0c", AGED, r"/body/(runs|doubtful)$", grows_by(1)),
+    ("5939ae0c", AGED, r"/body/unchecked$", gains("expired+runs")),
+    ("5939ae0c", AGED, r"/body/notices$", gains_the_expired_run),
+    ("5939ae0c", r"/batches/aged/checks/nightly(@v1)?/digest$", r"/notices/0/key$", becomes(EXPIRED)),
+    # Only a line's nights make a failure old, and there are none yet. A batch without failures has no issues then.
+    (BEFORE_3_0, r"/digest$", r"/body/since$", becomes(None)),
+    (BEFORE_3_0, r"^(?!.*/(monday/checks/(nightly|nightly@v1|other)|tuesday/checks/nightly(@v2)?|wednesday/checks/flaky|slow)/).*/digest$",
+     r"/body/issues$", becomes([])),
+    (BEFORE_3_0, TUESDAY, r"/nights$", lambda was, now: now == was[-1:]),
+    (BEFORE_3_0, TUESDAY, r"/first_seen$", becomes("tuesday")),
+    (BEFORE_3_0, TUESDAY, r"/issues/[01]/state$", becomes("new")),
+    (BEFORE_3_0, f"{TUESDAY}|{NIGHTLY_ISSUES}|{OTHER_ISSUES}", r"/alarming$", becomes(True)),
+    # A digest's own night counts its unchecked runs too.
+    (BEFORE_3_0, r"/monday/checks/nightly.*/digest$", r"/nights$", lambda was, now: now == [was[-1] | {"runs": 9}]),
+    (BEFORE_3_0, r"/monday/checks/other/digest$", r"/nights/0/runs$", becomes(9)),
     # 2.0 counted one version of a suite for each night, and could choose another batch's.
-    ("54240ace", r"/suites/(nightly|other).*/issues$", r"/(runs|symptoms|nights|last_seen|state)\b"),
+    ("54240ace", NIGHTLY_ISSUES, r"/issues/0/(runs|symptoms/0/runs|nights/2/failed)$", becomes(3)),
+    ("54240ace", NIGHTLY_ISSUES, r"/issues/1/(runs|symptoms/0/runs|nights/2/failed)$", becomes(1)),
+    ("54240ace", NIGHTLY_ISSUES, r"/nights/2/runs$", becomes(4)),
+    ("54240ace", NIGHTLY_ISSUES, r"/symptoms/0/suite$|/issues/1/(last_seen|symptoms/0/run)$", becomes("nightly@v2", "tuesday", "tuesday-2")),
+    ("54240ace", OTHER_ISSUES, r"/(runs|run|last_seen|state)$", becomes(7, "monday-0", "monday", "new")),
+    ("54240ace", OTHER_ISSUES, r"/nights$", lambda was, now: now == was[:1]),
     # Mended rejections and warnings were counted too. The batch's own list is compared.
-    (ALL, r"/batches$", r"/rejected$"),
+    (BEFORE_3_0, r"/batches$", r"/rejected$", lambda was, now: (was, now) == (2, 1)),
     # Keys that are gone, and an empty list of nodes that could go.
-    (ALL, ALL, r"/rejected/[0-9]/clock$|/body/away$"),
-    ("0a21eca", r"/digest$", r"/(before|stopped|change)$"),
-    ("(0a21eca|54240ace)-bucket", r"/drain$", r"/may_go$"),
+    (BEFORE_3_0, ALL, r"/rejected/[0-9]/clock$", becomes(None)),
+    (ALL, r"/drain$", r"/body/away$", lambda _, now: isinstance(now, list)),
+    ("0a21eca", r"/digest$", r"/(before|stopped|change)$", becomes(None)),
+    ("(0a21eca|54240ace)-bucket", r"/drain$", r"/may_go$", becomes(False)),
     # Calls and parameters that came later.
-    ("d6bdd11", r"/results$|/versions$|/drain$|/runs\?(pinned|tag|batch)=", ALL),
-    ("d6bdd11|0a21eca", r"/issues$", ALL),
+    ("d6bdd11", r"/results$|/versions$|/drain$", r"^$", is_found),
+    ("d6bdd11|0a21eca", r"/issues$", r"^$", is_found),
+    ("d6bdd11", r"/runs\?(pinned=|tag=|batch=(aged|only-rejected))", r"/(count|runs)$", becomes(0, [])),
+    ("d6bdd11", r"/runs\?batch=searches", r"/(count|runs)$", becomes(1, ["unfinished"])),
+    ("d6bdd11", r"/runs\?batch=tuesday", r"/(count|runs)$", becomes(4, ["monday-1", "tuesday-0", "tuesday-1", "tuesday-2"])),
+    ("d6bdd11", r"/runs\?batch=monday", r"/(count|runs)$",
+     becomes(9, ["late", "mended", "monday-0", "monday-1", "monday-2", "monday-3", "monday-4", "unasked", "unsealed"])),
+]
+
+# The versions, the path and the place of lists whose order is not promised or has changed, and the key that orders them here.
+REORDERED = [
+    (ALL, r"/flaky/(issues|digest)$", r"/symptoms$", "question"),
+    ("0a21eca", r"/batches/(monday|tuesday)$", r"/suites$", ""),
+    ("54240ace", TUESDAY, r"/issues$", "id"),
+    (BEFORE_3_0, r"/tuesday/checks/other/digest$", r"/queries$", "name"),
 ]
 
 # The versions and the path of an answer, and values that it must now have in place of the old ones.
@@ -72,9 +147,22 @@ def differences(fixture: Fixture, path: str, old: Any, new: Any, deletion_was_op
     for versions, paths, values in CHANGED + (CHANGED_BY_DELETING if deletion_was_open else []):
         if old["status"] == 200 and re.search(versions, str(fixture)) and re.search(paths, path):
             old = old | {"body": old["body"] | values}
+    for versions, paths, places, key in REORDERED:
+        if re.search(versions, str(fixture)) and re.search(paths, path):
+            old, new = ordered("", old, places, key), ordered("", new, places, key)
     for place, was, now in unequal("", old, new):
-        if not any(all(map(re.search, meant, (str(fixture), path, place))) for meant in MEANT):
+        if not any(all(map(re.search, meant[:3], (str(fixture), path, place))) and meant[3](was, now) for meant in MEANT):
             yield f"{path} {place}: was {str(was)[:150]}, is {str(now)[:150]}"
+
+
+def ordered(place: str, value: Any, places: str, key: str) -> Any:
+    if isinstance(value, dict):
+        return {name: ordered(f"{place}/{name}", part, places, key) for name, part in value.items()}
+    if isinstance(value, list) and re.search(places, place):
+        return sorted(value, key=lambda it: it[key] if key else it)
+    if isinstance(value, list):
+        return [ordered(f"{place}/{index}", part, places, key) for index, part in enumerate(value)]
+    return value
 
 
 def unequal(place: str, old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.check.Results;
@@ -78,11 +79,17 @@ final class BatchTally {
     }
   }
 
+  private static String whyUnchecked(ReadMembers.Run run) {
+    if (BatchTable.EXPIRED_RUNS.equals(run.name())) {
+      return "runs that did not pass have expired";
+    }
+    return run.expired() ? "expired, and never asked this suite" : "not asked this suite";
+  }
+
   private void add(ReadMembers.Run run) {
     Results results = run.results();
     if (results == null) {
-      String why = run.expired() ? "expired, and never asked this suite" : "not asked this suite";
-      accumulator.addWithout(Kind.UNCHECKED, why, run.name());
+      accumulator.addWithout(Kind.UNCHECKED, whyUnchecked(run), run.name());
       return;
     }
     Map<Integer, Failure> rows = new HashMap<>();

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.migration;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.migration.OldRecords.AnnotationCopy;
 import io.cutcheck.cluster.migration.OldRecords.Roster;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  */
 record OldCatalog(OldTree tree) {
   /** Among a batch's rejections: the statuses that its expired runs had. */
-  static final String EXPIRED_RUNS = "expired+runs";
+  static final String EXPIRED_RUNS = BatchTable.EXPIRED_RUNS;
 
   private static final int RUN_SHARDS = 256;
   private static final int BATCH_SHARDS = 16;

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** The batches, and the version that each bare suite name has in each. */
 public final class BatchTable {
+  /** The member that stands for the runs that did not pass, and expired under 2.1. */
+  public static final String EXPIRED_RUNS = "expired+runs";
+
   /**
    * The first version of a suite that a batch was asked.
    *
