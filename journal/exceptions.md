@@ -45,7 +45,7 @@ Somebody who wrote none of the product has settled each. One that loses data or 
 | "proofs of an earlier build may be refused" | fixed | E9 |
 | `SchedulingRulesTest` got a looser limit, and five seeds | fixed | [The product was mended](bugs/stopping-node-begins-new-checks.md), and it plays 40. So was [a later history that missed another limit](bugs/overloaded-histories-miss-their-limits.md). So was [one history in 900](bugs/slowest-nodes-miss-a-stops-limit.md) that missed it by a second |
 | `NightWaitsBenchmark` is kept out of the build | still so; costs only time | It missed its 10 s by 2.1 s at worst. Not run again, so that part of P87 is not shown |
-| `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | still so; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
+| `BoundedSkewTest`'s floor was halved, and `GeneratorTest` has 12 seeds | the floor is back for the usual seeds; neither is about truth | The floor counts how often a skew matters. Every verdict of both is still held against brute force |
 | the scrubber's 120 s, and one checker bug in fifty | undone before `54240ace` | |
 | "the checker does not always finish" | can't be fixed | E7 |
 | without `--suite`, `verify` passes an edited parameter | can't be fixed; the user's choice | A report alone does not say what a parameter should have been. Tried: it is confirmed "as expanded; give --suite", and with `--suite` refused. The two proofs that it no longer finds unaided cost a confirmation, and no verdict |
@@ -78,7 +78,7 @@ The README's known issues are exceptions too. [promise-checks.md](promise-checks
 `StoreSimulationTest.aMisleadingBucket…` lets a verdict be computed again only if the node that published it was killed, which the promises allow.
 
 Another reader has gone through every line that `SchedulingRulesTest`, `SchedulerTest`, `RunClient` and `Api` have lost since `54240ace`. The first three are as strict.
-`Api.send` is not: it repeats one kind of 503, and so hides a wrong refusal of a plain write. [Two tests](bugs/held-back-call-undoes-later-ones.md) make up for that, but for rare ones.
+`Api.send` is not: it repeats one kind of 503, and so hides a wrong refusal of a plain write. [Two tests](bugs/held-back-call-undoes-later-ones.md) make up for that, but for rare ones. The repetition [has gone since](strict-tests.md).
 
 ## As the documents had them
 

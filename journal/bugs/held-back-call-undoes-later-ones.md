@@ -42,4 +42,4 @@ With real nodes, 400 plain calls that undid each other through three nodes were 
 A first request on a connection that was opened 2 s before the run was stored got the one 503, and was served when repeated. A batch that was so refused stayed whole.
 
 The tests' client `Api.send` now repeats a "could undo" once, with the header. That was **less strict**: no test with real nodes would have noticed if plain calls were refused as a rule, for instance on each reused connection.
-The repetition stays, since a node that has stood still refuses rightly. `LateCallsTest.plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections` demands that of pins, and `soIsEachKindOfWriteAtItsFirstAttempt` of thirteen calls in a row, since a reviewer found the first too weak. Neither notices a rare refusal. `ArrivalClockTest` says when a call is dated back.
+The repetition [has gone since](../strict-tests.md). A node that has stood still refuses rightly, and any other must serve them. `LateCallsTest.plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections` demands that of pins, and `soIsEachKindOfWriteAtItsFirstAttempt` of thirteen calls in a row, since a reviewer found the first too weak. Neither notices a rare refusal. `ArrivalClockTest` says when a call is dated back.

@@ -1173,7 +1173,9 @@ class BatchGateTest {
   /** Makes nights of these batches, with all the versions that they were asked. */
   private static void report(String... batches) {
     for (String batch : batches) {
-      assertThat(digest(batch, GATE).exit()).isLessThan(4);
+      assertThat(digest(batch, GATE).exit()).isIn(0, 1, 3);
+      assertThat(api.persist("/v1/batches/" + batch).json().path("line").asText())
+          .isEqualTo("main");
     }
   }
 
