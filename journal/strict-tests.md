@@ -14,26 +14,43 @@ Model-reviewed, by somebody who wrote none of them. "Ran" is said where a test w
 | `RebuildCommandTest`'s wait | read | Right: it waits for both runs of the batch |
 | `TreeLockTest` | read | Right: a member of its own stands for those left out |
 | `accepted=True` | read | Right: it skips only the acceptance, and all answers are compared |
-| two lines of `differences.py` | read | The places are right, since an open check ends. **Open:** they take any value. They can't be required to grow, since both versions end that check by themselves, and each has been seen to fall |
+| two lines of `differences.py` | ran | The places are right, since an open check ends. They now take only a number. More can't be asked: they are a time and a position, both versions end that check by themselves, and each has been seen to fall |
 | `IncludesTest` | read | Only additions since 3.0 |
 | `LogHistory`, `LogProcessesTest`, `RebuildTest` | read | Right: they require the refusal before they force, and the same calls afterwards. Blank keepers now cost a `--force` |
 | `aNodeThatKnowsOnlyEarlierRestores…` | read | As strict about loss, **weaker about availability**: the second case requires a stop, and empties the node. That is [the fix's cost](bugs/forced-rebuild-leaves-no-margin.md) |
 | `withCopies` | read | All six cases have 3.0's numbers |
 | `stale-order-stops-all-background-work` | read | Its 428 is right by P53. Of its replacements only the cases' names were read, which cover both causes |
 | the three that run alone | read | No loss or wrong answer is hidden. Two hold work against the clock. **Open:** the reserve's test still depends on free space, and its failure's cause is unproved. It needs a volume of its own |
+| `DamagedUploadTest` | read | Stricter: one more case, and a damaged file must refuse to be read, where a flag was asked |
+| `RestoredVerdictsTest` | read | As strict, with one more case. An expired run's results are `failed`, not `cancelled`; neither passes |
+| `audit/gate_statements.py` submits `'FOLDER/*'` | read | As strict: no expected code changed, and the bare folder's refusal is a listed break. The hosts are still sent bare and must not pass. `FolderOfRunsTest` has the refusal |
+| a tester's endless query, replaced after it had failed | ran | Right. The first asked for the residue 16, where the run's suite has 24. A separate script found its witness consistent in the logs, with that residue. The second was never decided in 540 looks |
+| a tester's rebuild with `--force` | read | Right by P106, with three members blank. It forces only after exit code 2, and still reads all 142 suites back. It does not judge its wait for repair, and once `under_replicated` was still 1 after it |
 
 ## Doubts about 3.0's tests
 
 | | how | outcome |
 | --- | --- | --- |
-| T9, tests not held against 2.1 | read | `SecuredClusterTest`, `SuitesAsCodeTest` and `DocumentsTest` were unchanged, and `HttpApiTest` stricter. **Open:** `BatchGateTest`, the page's tests |
-| T11, narrower replacements | ran | New: `RebuildCommandTest.afterARebuildRunsExpireUnlessTheyWerePinned`. It passed once, and no bug was planted. **Open:** renewed ages, the proof, the listing |
-| T12, fixes without a test | read | `RunTarsTest` has the damaged tar, and `RebuildTest` repeats a rebuild from a backup, though it does not require the interruption. **Open:** the home page after an unmute |
+| T1, the late upload | ran, once | The script can't set up, since a node with two stuck uploads passes the third on. With one at a time and hangs of 6 s, all four deletions held. `LateCallsTest.anUploadThatIsUnderWayYields…` has three of them without a race |
+| T8, scripts that can't set up | read | The [reasons](retired-reproductions.md) hold. Of the replacements only `ReportReaderTest` and `RestoredVerdictsTest` were read again. `restored-store-never-binds` stays a break with an upgrade step |
+| T9, tests not held against 2.1 | read; ran `BatchGateTest` | `SecuredClusterTest`, `SuitesAsCodeTest` and `DocumentsTest` were unchanged, and `HttpApiTest` stricter. The page's tests lost no assertion, and two follow new values. `BatchGateTest` took exit code 2 from the gate that makes an earlier night, so with that refused, "is still new" could not have failed. None of its 28 is refused, and that is now required |
+| T11, expiry after a rebuild | ran | `afterARebuildRunsExpireUnlessTheyWerePinned` fails if pins are ignored. A renewed age is in one row with the tag that `aCatalogThatHasGoneBack…` compares, and a rebuild replays whole rows. The adapted `restore-forgets-renewed-retention` passed; no test in the build waits for that age |
+| T11, the proof | ran | `ReportReaderTest` now replaces the run during a read with proofs too. It fails if that read takes the successor's check |
+| T11, the listing | read | Its case is gone, since a catalog that awaits a rebuild has stopped. A sweep that races with a file's naming is `CleanUpTest.aSweepLeavesACopyThatIsAboutToBeNamed` |
+| T12, fixes without a test | ran; read `RunTarsTest` | `RunTarsTest` has the damaged tar. `TwoUsersBrowserTest` now has the unmute, with the page's clock stopped, and fails without the fix. `RebuildTest` does require the interruption, by words that only a leftover snapshot gives; its unreached repetition is gone |
 | T13, expected failures | read | Two are in `open-bugs` again. `TreeImportTest` and `test_upgrade.py` have the fix of the third |
-| T14, `Api` repeats a 503 | read | **Open:** `LateCallsTest` notices a frequent wrong refusal, not a rare one |
-| T10 and T19 | read | **Open:** most meant differences take any value, the archive plays 40 histories, and `ArchitectureTest` names four classes |
+| T14, `Api` repeats a 503 | ran | It had repeated nothing since `3eba5792`, which changed the refusal's words, and is deleted. So a right refusal by a node that has stood still fails a test too. **`LateCallsTest` looked for the old words as well**, so its case of a dated call after a pause could not fail. It now fails if such a call is dated back, and a control holds the words. A scan for other forbidden texts that occur nowhere in the product found no second case |
+| T14, `BoundedSkewTest` | ran | The floor of 60 is back for the usual seeds, which give 78. Other seeds keep the lower one. **Open:** `NightWaitsBenchmark`, which was not run |
+| T10, meant differences | ran | Each now names its new value, but for times, counts of steps, one position, the nodes that are away, and the bodies of calls that the old version lacked. Every value in the nine fixtures' answers was falsified in turn: 5,180 more are noticed. This found [a false sentence](bugs/expired-failure-reads-as-never-asked.md), and that a digest's own night now counts unchecked runs in `runs`. Keys that the old answer lacks are still not judged. **Open:** three nodes, where there were five |
+| T19, the archive | ran | It plays 200 histories, and those very seeds must find every planted bug. The class took 70 s on a loaded machine |
+| T19, `ArchitectureTest` | ran | It lists what the checker may use of any class of `trace`. A planted call of a fifth class fails it |
+| T16, failures without a cause | neither | **Open.** No cause was found, and none was reproduced |
+| T17, the outside oracle | ran | On `adac9f30`, 60 rounds each: `fuzz` from seed 31510000 and `--extended` from 31520000 agreed 120,000 times each, and never differed. `--graphs` needs no wrapper now. Its 60 rounds from 31530000 did not end in 30 minutes, and gave no result; three rounds each from 31540000, 31550000 and 31560000 agreed 9,000 times, and never differed. **Open:** on large runs only the checker judges graphs |
+| T17, what is aimed at | ran; read for `unset` | `UnsetNamesFuzzTest` has `unset`. No random test cancelled or ran out of memory; `CutShortFuzzTest` now does, and fails if the error is taken for `never_held`. Small runs have few safe points, and five in eight faults strike before the engine. A copy with one at every step had 60,000 questions from seed 500000, and none differed. **Open:** the engine's own limits on memory, and a heap that fills between safe points |
+| T18, two bugs from work on speed | read | Each fix came with a test, in `JoinSolverTest` and `PastFailuresTest`. The oracle's tiny runs say little about such paths |
+| T20, files that say "open" | counted | 3.0 had 21 with that status. One is left, `lost-witness-is-not-found-again`. Other open bugs say so in their text |
 | T15, `MonthsOfNightsTest` | ran, by the author of the change | Both doubts were right. Rare regressions are [missed](bugs/rare-return-passes.md), which is why seed 9000 failed. The unsplit aim of one false alarm a month, and both of 3.0's bounds on them, [fail at every size](bugs/unchanged-code-fails-the-gate.md): there are 9 to 13. All these now run as expected failures, and none is skipped. On any seed, no new bug, surge or short night may pass, and 3.0's workload keeps 3.0's bounds on misses. The fitted bounds are unchanged, and apply to their own seeds alone. **Open:** nobody else has checked this |
-| T1, T3, T8, T16 to T18, T20 | neither | Not reviewed here |
+| T3 | neither | Not reviewed here |
 
 ## Doubts about the audit
 
