@@ -31,7 +31,10 @@ final class CommitSimulator {
     LOGS_OTHER_WORDS,
     APPLIES_TWICE,
     MISINFORMS_CLIENT,
-    STALLS
+    STALLS,
+    ASKS_IN_OTHER_WORDS,
+    ASKS_IN_ANOTHER_FIELD,
+    STALLS_AND_LOSES_PREPARED
   }
 
   private static final String COORDINATOR = "coordinator";
@@ -94,11 +97,26 @@ final class CommitSimulator {
         && payments.stream().anyMatch(it -> it.outcomes.containsValue(true))) {
       truths.addAll(ofRecipes());
     }
-    if (bug == CommitBug.STALLS) {
-      truths.add(Truth.of(doubtedLong, "cookbook/in_doubt_too_long"));
+    if (stalls()) {
+      truths.add(
+          Truth.of(
+              doubtedLong || payments.stream().anyMatch(this::endsLongInDoubt),
+              "cookbook/in_doubt_too_long"));
       truths.add(Truth.of(answeredLate, "cookbook/answered_late"));
     }
     return truths;
+  }
+
+  private boolean stalls() {
+    return bug == CommitBug.STALLS || bug == CommitBug.STALLS_AND_LOSES_PREPARED;
+  }
+
+  private boolean endsLongInDoubt(Payment payment) {
+    return payment.prepared.values().stream()
+        .anyMatch(
+            it ->
+                !payment.outcomes.containsKey(it.process)
+                    && isLate(it, simulation.last(it.process)));
   }
 
   private static boolean isAtomic(Payment payment) {
@@ -137,11 +155,19 @@ final class CommitSimulator {
     for (String bank : payment.banks) {
       // A run in which no bank hears of anything has nothing to check.
       boolean mayBeLost = !payment.id.equals("t0") || !bank.equals(payment.banks.getFirst());
+      Map<String, Object> request =
+          bug == CommitBug.ASKS_IN_ANOTHER_FIELD
+              ? fields("type", "prepare", "txn", payment.id)
+              : about(payment, strikes(CommitBug.ASKS_IN_OTHER_WORDS) ? "PREPARE" : "prepare");
       step.send(
           bank,
-          about(payment, "prepare"),
+          request,
           mayBeLost && simulation.chance(trouble),
-          got -> vote(got, payment));
+          got -> {
+            vote(got, payment);
+            // Only a yes shows what the message meant.
+            broken |= payment.prepared.containsKey(bank) && !"prepare".equals(request.get("kind"));
+          });
     }
     simulation.after(
         12,
@@ -268,10 +294,10 @@ final class CommitSimulator {
 
   private void restart(String bank) {
     simulation.step(bank).label("crash").set("txn", null);
-    for (int ticks = bug == CommitBug.STALLS ? simulation.below(40) : 0; ticks > 0; ticks--) {
+    for (int ticks = stalls() ? simulation.below(40) : 0; ticks > 0; ticks--) {
       simulation.step(bank).label("replay");
     }
-    if (bug == CommitBug.LOSES_PREPARED) {
+    if (bug == CommitBug.LOSES_PREPARED || bug == CommitBug.STALLS_AND_LOSES_PREPARED) {
       phases.get(bank).values().removeIf("prepared"::equals);
     }
     simulation.step(bank).label("recover").set("txn", new TreeMap<>(phases.get(bank)));

@@ -8,6 +8,7 @@ import io.cutcheck.cli.Simulation.Step;
 import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** A model of three Raft replicas with lost messages, restarts, compaction and InstallSnapshot. */
@@ -26,7 +27,10 @@ final class RaftSimulator {
     LEADER_TRUNCATES,
     COMMITS_BEYOND_LOG,
     OVERWRITES_UNAPPLIED,
-    LOGS_NO_TERMS
+    LOGS_NO_TERMS,
+    TRUSTS_HEARTBEAT,
+    TRUSTS_HEARTBEAT_BEYOND_LOG,
+    TRUSTS_HEARTBEAT_AND_COMPACTS
   }
 
   private static final class Member {
@@ -56,6 +60,7 @@ final class RaftSimulator {
   private final List<Member> members =
       List.of(new Member("n1"), new Member("n2"), new Member("n3"));
   private final RaftHistory history = new RaftHistory();
+  private Set<Member> cutOff = Set.of();
   private int losses;
   private boolean stormy;
   private int commands;
@@ -71,8 +76,11 @@ final class RaftSimulator {
             simulation.init(
                 it.name, "role", it.role, "term", 0, "voted_for", "", "commit", 0, "applied", 0));
     Member first = members.getFirst();
-    act(first, simulation.step(first.name), step -> campaign(first, step));
-    simulation.settle();
+    finish(first, step -> campaign(first, step));
+    if (trustsHeartbeats() && simulation.chance(50)) {
+      depose(first);
+      return history.truths(true);
+    }
     stormy = simulation.chance(50);
     losses = simulation.oneOf(List.of(10, 40));
     for (int left = simulation.oneOf(List.of(0, 4, 40, 40, 40)); left > 0; left--) {
@@ -88,17 +96,45 @@ final class RaftSimulator {
     return history.truths(bug != ReplicaBug.LOGS_NO_TERMS);
   }
 
+  private boolean trustsHeartbeats() {
+    return bug.name().startsWith("TRUSTS_HEARTBEAT");
+  }
+
+  /** The leader is cut off with entries of its own, while the next applies several at once. */
+  private void depose(Member old) {
+    Member next = members.getLast();
+    cutOff = Set.of(old);
+    finish(old, _ -> propose(old, 1 + simulation.below(2)));
+    finish(next, step -> campaign(next, step));
+    finish(next, _ -> propose(next, 1 + simulation.below(4)));
+    finish(next, step -> replicate(next, step));
+    cutOff = Set.of();
+    finish(next, step -> replicate(next, step));
+    simulation.someOf(members).forEach(one -> finish(one, _ -> restart(one)));
+  }
+
+  private void finish(Member self, Consumer<Step> action) {
+    act(self, simulation.step(self.name), action);
+    simulation.settle();
+  }
+
+  private void propose(Member self, int count) {
+    for (int left = count; left > 0; left--) {
+      self.log = Lists.concat(self.log, List.of(new LogItem(self.term, 1009 * ++commands)));
+    }
+  }
+
   private void wake(Member self, Step step) {
     if (simulation.chance(stormy ? 35 : 10)) {
       restart(self);
     } else if (self.snapshot < self.commit && simulation.chance(40)) {
       self.snapshot = self.commit - simulation.below(self.commit - self.snapshot);
     } else if (self.role.equals("leader")) {
-      boolean truncates = bug == ReplicaBug.LEADER_TRUNCATES && self.commit < self.log.size();
-      self.log =
-          truncates
-              ? self.log.subList(0, self.commit)
-              : Lists.concat(self.log, List.of(new LogItem(self.term, 1009 * ++commands)));
+      if (bug == ReplicaBug.LEADER_TRUNCATES && self.commit < self.log.size()) {
+        self.log = self.log.subList(0, self.commit);
+      } else {
+        propose(self, trustsHeartbeats() ? 1 + simulation.below(2) : 1);
+      }
       replicate(self, step);
     } else if (bug == ReplicaBug.OVERWRITES_UNAPPLIED && self.snapshot < self.commit) {
       // No other entry has this term, so the logs still match.
@@ -182,6 +218,13 @@ final class RaftSimulator {
       history.addCommitBeyondLog();
       return false;
     }
+    int reach = Math.min(leader.commit(), self.log.size());
+    if (trustsHeartbeats() && reach > self.commit) {
+      self.commit = reach;
+      self.claimedCommit = bug == ReplicaBug.TRUSTS_HEARTBEAT_BEYOND_LOG ? leader.commit() : 0;
+      self.snapshot = bug == ReplicaBug.TRUSTS_HEARTBEAT_AND_COMPACTS ? reach : self.snapshot;
+      return false;
+    }
     List<LogItem> theirs = leader.log();
     boolean matches = self.state().startsWith(theirs.subList(0, after));
     if (!matches && after == snapshot && snapshot > self.commit) {
@@ -212,7 +255,7 @@ final class RaftSimulator {
     step.send(
         to.name,
         fields(),
-        simulation.chance(losses),
+        simulation.chance(losses) || cutOff.contains(to),
         got -> {
           if (term > to.term) {
             to.term = term;
@@ -235,9 +278,10 @@ final class RaftSimulator {
       hashes.putAll(fields(index, has ? self.log.subList(0, index).hashCode() : null));
     }
     int commit = Math.max(self.commit, self.claimedCommit);
+    int applied = trustsHeartbeats() ? self.commit : commit;
     boolean lags = bug == ReplicaBug.OVERWRITES_UNAPPLIED && !self.state().leads();
     step.set("role", self.role, "term", self.term, "voted_for", self.vote)
-        .set("log_hash", hashes, "commit", commit, "applied", lags ? self.snapshot : commit);
+        .set("log_hash", hashes, "commit", commit, "applied", lags ? self.snapshot : applied);
     if (bug != ReplicaBug.LOGS_NO_TERMS) {
       step.set("log_term", terms);
     }

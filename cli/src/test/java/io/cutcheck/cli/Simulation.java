@@ -103,6 +103,10 @@ final class Simulation {
     return new Step(process);
   }
 
+  Step last(String process) {
+    return steps.get(process).getLast();
+  }
+
   void later(Runnable action) {
     pending.add(action);
   }
