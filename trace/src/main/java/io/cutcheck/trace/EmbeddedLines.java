@@ -1,7 +1,9 @@
 package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.BitSet;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -29,7 +32,13 @@ final class EmbeddedLines {
   /** By their hashes, how often the text has lines that no log has been found to have. */
   private final Map<Long, Integer> unmatched = new HashMap<>();
 
-  /** The low bits of those hashes, which spare most lines of a log the map. */
+  /** From a line's hash to its key in {@link #unmatched}, which may leave out its {@code ts}. */
+  private final Map<Long, Long> keysByHash = new HashMap<>();
+
+  /** The low bits of each {@code seq} in a quoted string. */
+  private final BitSet quotedNumbers = new BitSet();
+
+  /** The low bits of the hashes, which spare most lines of a log the map. */
   private final BitSet sieve = new BitSet();
 
   private long count;
@@ -38,10 +47,13 @@ final class EmbeddedLines {
   private boolean setsVariableOfRun;
   private boolean hasFirstLine;
   private boolean hasBareLine;
+  private boolean hasMoreThanData;
+  private boolean addsTimes;
 
   /** Of the hashes, less those matched. Sums don't depend on how logs are interleaved. */
   private long sum;
 
+  private long untimedSum;
   private boolean sumWasMatched;
   private boolean lacksAStart;
   private int logsWithLines;
@@ -72,7 +84,7 @@ final class EmbeddedLines {
 
   /** Whether they may be all that a process logged, and not only an excerpt. */
   boolean mayBeAWholeLog() {
-    return hasFirstLine && (hasBareLine || count > 1);
+    return addsTimes || hasFirstLine && (hasBareLine || count > 1);
   }
 
   /** Strikes out the lines of one log, given their {@link #hash hashes} in order. */
@@ -91,7 +103,7 @@ final class EmbeddedLines {
 
   /** After all were matched. Very many lines must be all their events. */
   boolean areInThoseLogs() {
-    return tooManyToKeep ? sum == 0 : unmatched.isEmpty();
+    return tooManyToKeep ? isSumMatched() : unmatched.isEmpty();
   }
 
   boolean beginEachOfSeveralLogs() {
@@ -99,34 +111,62 @@ final class EmbeddedLines {
   }
 
   boolean areAllEventsOfSeveralLogs() {
-    return logsWithLines > 1 && sum == 0;
+    return logsWithLines > 1 && isSumMatched();
+  }
+
+  private boolean isSumMatched() {
+    return sum == 0 || untimedSum == 0;
   }
 
   private void add(Line line) {
     count++;
     sum += Math.max(0, line.hash());
-    tooManyToKeep |= unmatched.size() == MOST_KEPT_LINES;
+    untimedSum += Math.max(0, line.untimedHash());
+    tooManyToKeep |= keysByHash.size() == MOST_KEPT_LINES;
     if (!tooManyToKeep) {
+      long key = keysByHash.computeIfAbsent(line.hash(), _ -> line.untimedHash());
       // A later event's number tells it apart, so it may be quoted twice.
-      unmatched.merge(line.hash(), 1, line.mayBeFirst() ? Integer::sum : Integer::max);
+      unmatched.merge(key, 1, line.mayBeFirst() ? Integer::sum : Integer::max);
       sieve.set((char) line.hash());
+      sieve.set((char) key);
     }
-    boolean bare = line.margin() == Margin.NONE || line.margin() == Margin.BLANK && count > 1;
+    boolean bare =
+        line.margin() == Margin.NONE
+            || line.margin() == Margin.QUOTE
+            || line.margin() == Margin.BLANK && count > 1;
     hasBareLine |= bare;
     hasFirstLine |= line.mayBeFirst();
+    boolean data = line.margin() == Margin.QUOTE && mayBeData(line.event());
     boolean sets = line.keys().contains("set");
     if (!showALog()
         && (bare ? sets || line.keys().contains("init") : sets && line.margin() != Margin.BLANK)) {
-      List<String> variables = FileContent.variablesSetBy(line.text().getBytes(ISO_8859_1));
-      setsVariableOfRun = variables.isEmpty() ? bare && sets : runHasAny.test(variables);
+      List<String> variables =
+          line.event().path(sets ? "set" : "init").propertyStream().map(Map.Entry::getKey).toList();
+      setsVariableOfRun = variables.isEmpty() ? bare && sets && !data : runHasAny.test(variables);
     }
     if (line.margin() != Margin.OTHER_KEYS) {
       seen.addAll(line.keys());
+      hasMoreThanData |= !data;
       // One key alone may be a setting, a request or, after other words, a printed message.
       hasFormOfALog |=
-          !Collections.disjoint(seen, FileContent.ACTIONS)
+          hasMoreThanData
+              && !Collections.disjoint(seen, FileContent.ACTIONS)
               && (seen.size() > 1 || bare && !seen.contains("init") && !seen.contains("set"));
     }
+  }
+
+  /** As a request's body may be: it has no message, and doesn't start, continue or end a log. */
+  private boolean mayBeData(JsonNode event) {
+    if (event.has("seq")) {
+      long seq = event.get("seq").asLong();
+      quotedNumbers.set((char) seq);
+      if (seq <= 1 || quotedNumbers.get((char) (seq - 1))) {
+        return false;
+      }
+    }
+    return !event.has("init")
+        && !event.has("end")
+        && FileContent.ACTIONS.stream().map(event::path).noneMatch(messages -> messages.has(0));
   }
 
   private final class LogMatcher implements LongConsumer {
@@ -135,15 +175,19 @@ final class EmbeddedLines {
     @Override
     public void accept(long hash) {
       if (!started && hash > 0) {
-        lacksAStart |= !tooManyToKeep && !unmatched.containsKey(hash);
+        lacksAStart |=
+            !tooManyToKeep && !unmatched.containsKey(keysByHash.getOrDefault(hash, hash));
         logsWithLines++;
         started = true;
       }
       if (sieve.get((char) hash)) {
-        unmatched.computeIfPresent(hash, (_, times) -> times == 1 ? null : times - 1);
+        addsTimes |= unmatched.containsKey(hash) && !keysByHash.containsKey(hash);
+        unmatched.computeIfPresent(
+            keysByHash.getOrDefault(hash, hash), (_, times) -> times == 1 ? null : times - 1);
       }
       sum -= Math.max(0, hash);
-      sumWasMatched |= sum == 0;
+      untimedSum -= Math.max(0, hash);
+      sumWasMatched |= isSumMatched();
     }
   }
 
@@ -152,14 +196,21 @@ final class EmbeddedLines {
     NONE,
     BLANK,
     WORDS,
+    /** It begins a string, and no line break follows it there. */
+    QUOTE,
     /** It was a part of an object that no log may have. */
     OTHER_KEYS,
     /** A place in a log, such as {@code n1.jsonl:7}, as reports print it. */
     CITATION
   }
 
-  /** The hash is negative for an {@code end}, which no sum counts. */
-  private record Line(String text, Set<String> keys, Margin margin, long hash) {
+  /**
+   * The hashes are negative for an {@code end}, which no sum counts.
+   *
+   * @param untimedHash without a {@code ts} that a logger may have added
+   */
+  private record Line(
+      String text, JsonNode event, Set<String> keys, Margin margin, long hash, long untimedHash) {
     boolean mayBeFirst() {
       return !keys.contains("end") && (!keys.contains("seq") || FIRST_SEQ.matcher(text).find());
     }
@@ -202,6 +253,7 @@ final class EmbeddedLines {
 
     private void add(byte next) {
       if (next == '\n' || next == '\r') {
+        margin = margin == Margin.QUOTE ? Margin.NONE : margin;
         endLine();
       } else if (length == 0 && next != '{') {
         addToMargin(next);
@@ -219,7 +271,7 @@ final class EmbeddedLines {
         margin = Margin.CITATION;
       } else if (next > ' ') {
         margin = Margin.WORDS;
-      } else if (margin == Margin.NONE && next > 0) {
+      } else if ((margin == Margin.NONE || margin == Margin.QUOTE) && next > 0) {
         margin = Margin.BLANK;
       }
       citedLength = !cited && next == CITED.charAt(citedLength) ? citedLength + 1 : 0;
@@ -234,7 +286,7 @@ final class EmbeddedLines {
       if (isOther && envelopes < MOST_ENVELOPES) {
         envelopes++;
         Envelope.open(
-            text, part -> addLine(Margin.NONE, part), part -> addLine(Margin.OTHER_KEYS, part));
+            text, part -> addLine(Margin.QUOTE, part), part -> addLine(Margin.OTHER_KEYS, part));
         envelopes--;
       }
     }
@@ -259,18 +311,33 @@ final class EmbeddedLines {
       boolean alone = COLOUR.matcher(rest).replaceAll("").isBlank();
       suffixed |= !alone && keys.contains("init");
       if (alone || suffixed && rest.charAt(0) <= ' ') {
-        String line = text.substring(0, end);
-        lines.accept(new Line(line, keys, margin, (keys.contains("end") ? -1 : 1) * hashOf(line)));
+        JsonNode event = FileContent.treeOf(object, end);
+        boolean stamped = margin == Margin.OTHER_KEYS && event.has("ts");
+        // No log's init has a time.
+        long hash = hashOf(event, stamped && event.has("init"));
+        lines.accept(
+            new Line(
+                text.substring(0, end),
+                event,
+                keys,
+                margin,
+                hash,
+                stamped ? hashOf(event, true) : hash));
       }
       return true;
     }
 
-    /** Without spaces, which an envelope does not keep. */
-    private static long hashOf(String line) {
-      byte[] dense = line.replace(" ", "").getBytes(ISO_8859_1);
+    /** Of the values, since an envelope keeps neither their spelling nor their order. */
+    private static long hashOf(JsonNode event, boolean untimed) {
+      Map<String, JsonNode> values = new TreeMap<>();
+      event.forEachEntry(values::put);
+      if (untimed) {
+        values.remove("ts");
+      }
+      byte[] dense = values.toString().getBytes(UTF_8);
       var crc = new CRC32C();
       crc.update(dense);
-      return crc.getValue() + ((long) dense.length << Integer.SIZE);
+      return (event.has("end") ? -1 : 1) * (crc.getValue() + ((long) dense.length << Integer.SIZE));
     }
   }
 }

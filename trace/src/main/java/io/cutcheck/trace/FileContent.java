@@ -201,14 +201,9 @@ record FileContent(Kind kind, InputStream plain) implements Closeable {
   }
 
   /** Of a line that has {@link #tellingKeysOf telling keys}. */
-  static List<String> variablesSetBy(byte[] line) {
+  static JsonNode treeOf(byte[] line, int length) {
     try {
-      JsonNode event = JSON.readTree(line);
-      return event
-          .path(event.has("set") ? "set" : "init")
-          .propertyStream()
-          .map(Map.Entry::getKey)
-          .toList();
+      return JSON.readTree(line, 0, length);
     } catch (IOException e) {
       throw new IllegalArgumentException(e);
     }

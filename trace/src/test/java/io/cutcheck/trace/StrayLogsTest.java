@@ -220,14 +220,88 @@ class StrayLogsTest {
   void textMayQuoteTheLogsButHoldNoOther(boolean stray, String name, String lines)
       throws Exception {
     String log = spelledOut("I;<1>;<2>;E;");
-    RunSource run =
-        RunSource.ofLogs(
-            "r", Map.of("a.jsonl", log, "b.jsonl", log, name, spelledOut("starting;" + lines)));
+    assertStray(
+        stray, Map.of("a.jsonl", log, "b.jsonl", log, name, spelledOut("starting;" + lines)));
+  }
+
+  private static void assertStray(boolean stray, Map<String, String> files) throws Exception {
+    RunSource run = RunSource.ofLogs("r", files);
     if (stray) {
       assertThatThrownBy(() -> Traces.read(run)).hasMessageContaining("would be left out");
     } else {
       assertThat(Traces.read(run).warnings()).isEmpty();
     }
+  }
+
+  /** As above, with the number after an at sign for a {@code ts}. The output has a further key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | a.out   | I@7;<1>@8;<2>@2;E@9
+          false | a.out   | I;<1>;<2>@2;<2>@2
+          false | all.txt | I@6;I@7;<1>@8;<1>@9
+          true  | a.out   | I@7;<1>@8;<2>@3
+          true  | a.out   | I@6;<1>@7;I@8;<1>@9
+          true  | c.out   | I@7;<1>@8;<2>@2;E@9
+          true  | c.out   | <1>@8
+          true  | all.txt | I@4;I@5;I@6;<1>@7;<1>@8;<1>@9
+          """)
+  void aLoggerMayAddATimeButNotChangeOne(boolean stray, String name, String lines)
+      throws Exception {
+    String log = spelledOut("I;<1>;<2>@2;E;").replace("}@2", ",\"ts\":2}");
+    String output =
+        spelledOut(lines)
+            .replaceAll("\\{(.+)@(\\d)", "{\"ts\":$2,$1")
+            .replaceAll("(?m)^\\{", "{\"level\":\"info\",");
+    assertStray(stray, Map.of("a.jsonl", log, "b.jsonl", log, name, output));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"ts\":2"})
+  void longOutputMayHaveALoggersTimes(String own) throws Exception {
+    String log =
+        IntStream.range(1, 70_000)
+            .mapToObj(seq -> "{\"seq\":" + seq + ",\"set\":{\"x\":1}" + own + "}\n")
+            .collect(Collectors.joining("", spelledOut("I;"), ""));
+    String output = log.replaceAll("(?m)^\\{", "{\"level\":\"info\",\"ts\":1.5,");
+    assertStray(false, Map.of("a.jsonl", log + "{\"end\":69999}", "a.out", output));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a\\u2192b\"", "\"a\\/b\"", "1799020800.125", "1e-05"})
+  void anEchoMayHaveAnySpelling(String value) throws Exception {
+    String log = TEXT.replace("{\"set\"", "{\"meta\":{\"v\":" + value + "},\"set\"");
+    String output = log.replaceAll(".+", "{\"level\":\"info\",\"event\":$0}");
+    assertStray(false, Map.of("a.jsonl", log, "a.out", output));
+    assertStray(true, Map.of("a.jsonl", log, "a.out", output.replace(value, "7")));
+    assertStray(true, Map.of("a.jsonl", log, "b.out", output));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | {"seq":4,"set":{"colour":1}};{"seq":9,"set":{"colour":2}}
+          false | {"recv":[]};{"send":[],"recv":[]}
+          false | {"set":{}}
+          true  | {"seq":4,"set":{"x":2}}
+          true  | {"set":{"x":1}}
+          true  | {"init":{"x":1}}
+          true  | {"recv":["m1"]}
+          true  | {"send":[{"id":"m1"}]}
+          true  | {"seq":1,"set":{"colour":1}}
+          true  | {"seq":4,"set":{"colour":1}}\\n
+          true  | {"seq":4,"set":{"colour":1}};{"seq":5}
+          true  | {"seq":4,"set":{"colour":1}};{"end":4}
+          true  | {"init":{"colour":0}};{"set":{"colour":1}}
+          """)
+  void aStringMayHoldDataButNoLog(boolean stray, String strings) throws Exception {
+    String output =
+        strings.replace("\"", "\\\"").replaceAll("([^;]+);?", "{\"id\":7,\"body\":\"$1\"}\n");
+    assertStray(stray, Map.of("a.jsonl", TEXT, "c.log", output));
   }
 
   private static byte[] inDockersForm() {
