@@ -22,5 +22,5 @@ Only a job's owner was chosen by its memory. The scheduler grants a request for 
 
 ## Cost
 
-**Open (P55):** a small node answers 503 for such a run's proofs and diagrams, and does not pass the call on. A run's count can be well above its real size, so that may now hit one that just fitted.
+**Open (P55):** a small node answers 503 for such a run's proofs and diagrams, and does not pass the call on.
 Once no node is large enough, the run's jobs wait for one. Of a run that 3.0 stored, only the trace's size is known.

@@ -40,6 +40,9 @@ public final class TraceLoader {
     T read(RunSource logs) throws IOException, RejectedRun;
   }
 
+  /** Reading counts a string at so many times its size. */
+  private static final int OVERCOUNT = 3;
+
   private final RunStore store;
   private final long memoryBytes;
   private final long mostBytes;
@@ -108,7 +111,7 @@ public final class TraceLoader {
    * @throws Unavailable if the run was measured to be too large for this node
    */
   public Trace load(RunRow run, boolean keep) throws IOException {
-    long needed = Math.max(run.facts().memoryBytes(), run.facts().readingBytes());
+    long needed = Math.max(run.facts().memoryBytes(), run.facts().readingBytes() / OVERCOUNT);
     if (needed > mostBytes) {
       throw new Unavailable(
           "%s needs %d MiB, and this node has %d; it takes a node with a larger heap"

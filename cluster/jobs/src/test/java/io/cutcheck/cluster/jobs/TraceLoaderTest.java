@@ -18,9 +18,9 @@ class TraceLoaderTest {
   void aRunBeyondTheHeapIsNotReadButOneBeyondALoweredOptionIs() {
     RunRow run = new RowFixtures(new MemoryCatalog()).addRun("big", List.of("a"));
 
-    assertThatThrownBy(() -> loader.load(run.withLogs(null, facts(1000, 301)), false))
+    assertThatThrownBy(() -> loader.load(run.withLogs(null, facts(1000, 903)), false))
         .hasMessageContaining("big needs 301 MiB, and this node has 300");
-    assertThatThrownBy(() -> loader.load(run.withLogs(null, facts(1000, 300)), false))
+    assertThatThrownBy(() -> loader.load(run.withLogs(null, facts(1000, 900)), false))
         .hasMessageContaining("is lost");
   }
 
