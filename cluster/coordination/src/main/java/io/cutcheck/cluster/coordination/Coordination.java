@@ -220,6 +220,7 @@ public final class Coordination implements Membership, AutoCloseable {
   }
 
   /** How many of those belong to no member. */
+  @Override
   public int serversDown() {
     return (int)
         Math.max(

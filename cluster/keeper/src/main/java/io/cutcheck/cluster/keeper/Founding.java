@@ -27,6 +27,7 @@ final class Founding {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration BETWEEN_EXAMINATIONS = Duration.ofMillis(500);
   private static final int ASKED_TOGETHER = 100;
+  private static final int SESSIONS_FOR_A_KEEPER = 5;
 
   private final LogContext context;
   private final Arbiter.Session session;
@@ -58,6 +59,7 @@ final class Founding {
    */
   void run(Consumer<NotServing> show) throws IOException, InterruptedException {
     context.clock().sleep(Reminders.LISTENING);
+    awaitKeepers(show);
     List<Member> examined = null;
     long examinedAt = 0;
     while (!session.hasEnded()) {
@@ -81,6 +83,21 @@ final class Founding {
           && isFoundedBy(first, show)) {
         return;
       }
+    }
+  }
+
+  /**
+   * Blank ZooKeeper servers start only once all have answered. So a keeper that is no member yet is
+   * about to be, unless it has died since, and it may have the data.
+   */
+  private void awaitKeepers(Consumer<NotServing> show) throws InterruptedException {
+    long since = context.clock().nanoTime();
+    Duration patience = context.sessionTimeout().multipliedBy(SESSIONS_FOR_A_KEEPER);
+    while (context.peers().awaitsAServer()
+        && !session.hasEnded()
+        && !context.clock().hasElapsed(patience, since)) {
+      show.accept(NotServing.forNow("a new cluster waits for all its keepers to join"));
+      context.clock().sleep(LOOK_EVERY);
     }
   }
 

@@ -238,6 +238,29 @@ class RebuildTest {
   }
 
   @Test
+  void blankKeepersFoundNoClusterWhileTheOneWithTheDataIsStarting() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          log.cluster.zooKeeper().configureServers(3);
+          log.kill("n2");
+          blank(log, List.of("n0", "n1"));
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+          log.start("n0");
+          log.start("n1");
+          log.cluster.clock().sleep(Duration.ofSeconds(4));
+          assertThatThrownBy(() -> append(log, "eager")).isInstanceOf(IOException.class);
+
+          log.start("n2");
+          log.await("the advice to rebuild", () -> log.asksForRebuild("n0"));
+          log.rebuild("n0", true, NO_BACKUP);
+          log.awaitWhole();
+          assertThat(names(log, "n0")).containsExactly("a", "b");
+        });
+  }
+
+  @Test
   void aBlankClusterIsNeitherBackedUpNorFoundedByTheAttempt() {
     SimulatedCluster.play(
         0,

@@ -12,6 +12,11 @@ public interface Membership {
    */
   boolean leadsEnsemble();
 
+  /** How many of the cluster's own ZooKeeper servers are on no member. */
+  default int serversDown() {
+    return 0;
+  }
+
   /** The members, sorted by id. It is the same object until they change. */
   List<Member> list();
 

@@ -241,6 +241,11 @@ public final class Peers {
     return leftAtNanos.keySet().stream().filter(node -> find(node).isEmpty()).sorted().toList();
   }
 
+  /** Whether a node with a ZooKeeper server has not joined since this one started. */
+  public boolean awaitsAServer() {
+    return membership.serversDown() > departed().size();
+  }
+
   /** Rendezvous hashing: each key puts the members in its own order, the same on every node. */
   public static List<Member> rank(String key, List<Member> members) {
     long seed = HashCommon.murmurHash3((long) key.hashCode());

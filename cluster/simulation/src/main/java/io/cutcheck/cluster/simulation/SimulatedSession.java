@@ -72,6 +72,12 @@ final class SimulatedSession implements Membership {
   }
 
   @Override
+  public int serversDown() {
+    return Math.max(
+        0, ensemble.servers() - (int) list().stream().filter(Member::runsZooKeeper).count());
+  }
+
+  @Override
   public boolean leadsEnsemble() {
     return ensemble.isLedBy(self.id());
   }

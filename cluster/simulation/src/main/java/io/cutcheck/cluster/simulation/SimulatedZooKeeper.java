@@ -14,8 +14,18 @@ public final class SimulatedZooKeeper {
   private boolean down;
   private String leader;
   private Runnable listener = () -> {};
+  private int servers;
 
   SimulatedZooKeeper() {}
+
+  /** Without this, no node knows of a server that is on no member. */
+  public void configureServers(int count) {
+    servers = count;
+  }
+
+  int servers() {
+    return servers;
+  }
 
   /** While it is down, every call to the catalog fails. */
   public void setDown(boolean down) {
