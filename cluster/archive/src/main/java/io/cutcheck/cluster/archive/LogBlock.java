@@ -161,7 +161,7 @@ public final class LogBlock {
   }
 
   /** Whether a founding or a rebuild made it, so that its home need have no earlier block. */
-  boolean isFirst() {
+  public boolean isFirst() {
     return first;
   }
 

@@ -176,9 +176,10 @@ final class RebuildSource {
       rows.apply(head); // A paused leader may yet confirm it.
     }
     rows.moveTo(rows.at());
+    List<String> forgetful = mayHaveForgotten(last);
     rows.view(
         view -> {
-          doubt(view, last.home());
+          doubt(view, last.home(), forgetful);
           return null;
         });
   }
@@ -272,7 +273,7 @@ final class RebuildSource {
     }
   }
 
-  private void doubt(CatalogView view, BlockHome home) {
+  private void doubt(CatalogView view, BlockHome home, List<String> forgetful) {
     if (head != null && head.position() > view.at().position()) {
       doubts.add("ZooKeeper has " + head + ", but the archive ends with " + view.at());
     }
@@ -281,32 +282,63 @@ final class RebuildSource {
     doubts.removeIf(
         doubt -> chain.clusterOfDoubt().get(doubt) instanceof Long id && former.contains(id));
     if (home instanceof BlockHome.Holders) {
-      doubtWitnesses(view, home.holders());
+      doubtWitnesses(view, home.holders(), forgetful);
     }
+  }
+
+  /**
+   * If fewer than two disks have the newest block that is known to be confirmed, all nodes without
+   * it. Some disk has lost it, and a folder that was restored whole looks like one that lagged.
+   */
+  private List<String> mayHaveForgotten(LogBlock last) throws InterruptedException {
+    long confirmed = Math.min(newestConfirmed(last), last.position());
+    List<String> nodes = List.copyOf(sightings.keySet());
+    var reached = new HashMap<>(context.archive().newestOn(nodes, last.id().cluster()));
+    reached.values().removeIf(newest -> newest.position() < confirmed);
+    return nodes.stream().filter(node -> reached.size() < 2 && !reached.containsKey(node)).toList();
+  }
+
+  /**
+   * A leader chooses a block only once it has confirmed the one before. A rebuild does not wait.
+   */
+  private long newestConfirmed(LogBlock last) {
+    long followed =
+        Stream.concat(Stream.of(last), Stream.ofNullable(head))
+            .filter(block -> !block.isFirst())
+            .mapToLong(block -> block.previous().position())
+            .reduce(0, Math::max);
+    return sightings.values().stream()
+        .flatMap(shown -> shown.all().stream())
+        .filter(heard -> heard.cluster() == last.id().cluster())
+        .mapToLong(Sighting::position)
+        .reduce(followed, Math::max);
   }
 
   /**
    * Any members may have stood in for the holders, so those that can't tell must be too few to have
    * confirmed a block. A node that has heard nothing of the cluster can't: its disk is new, or its
-   * archive is a restored copy, which looks whole though it ends when it was copied.
+   * archive is a restored copy, which looks whole though it ends when it was copied. Nor can one
+   * that may have forgotten a block, unless one disk was enough to confirm that.
    */
-  private void doubtWitnesses(CatalogView view, List<String> holders) {
+  private void doubtWitnesses(CatalogView view, List<String> holders, List<String> forgetful) {
     long cluster = view.at().cluster();
-    LongestChain told =
-        chain.answeredOnlyBy(
-            node ->
-                sightings.get(node) instanceof LogCall.Sightings shown && shown.remembers(cluster));
-    List<String> members =
-        Stream.concat(holders.stream(), MemberDuty.listed(view.rows()).stream())
-            .distinct()
-            .toList();
-    List<String> unsure = told.silentAmong(members);
     boolean oneConfirms =
         Terms.read(view.rows()).copies().stream()
                 .mapToLong(Terms.Promise::value)
                 .max()
                 .orElse(holders.size())
             == 1;
+    LongestChain told =
+        chain.answeredOnlyBy(
+            node ->
+                sightings.get(node) instanceof LogCall.Sightings shown
+                    && shown.remembers(cluster)
+                    && (oneConfirms || !forgetful.contains(node)));
+    List<String> members =
+        Stream.concat(holders.stream(), MemberDuty.listed(view.rows()).stream())
+            .distinct()
+            .toList();
+    List<String> unsure = told.silentAmong(members);
     if (unsure.size() >= (oneConfirms ? 1 : 2) || unsure.containsAll(holders)) {
       doubts.add(
           unsure
