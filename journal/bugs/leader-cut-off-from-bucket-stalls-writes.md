@@ -1,27 +1,22 @@
 # leader-cut-off-from-bucket-stalls-writes
 
-Found by an independent test of the operator's tools.
+Open. Found by an independent test of the operator's tools.
 
-## How it showed
+## How it shows
 
-When the bucket left only the leader's requests unanswered, every write of the cluster waited for 30 s.
+When the bucket leaves only the leader's requests unanswered, every write of the cluster waits for 30 s.
 
 ## Cause
 
-The leader asked the other keepers only after its own attempt had failed, which takes the client's whole timeout.
+The leader asks the other keepers only after its own attempt has failed, which takes the client's whole timeout.
 
-## Fix
+## What was tried
 
-`HedgedConfirmation`: after 3 s the other keepers try too, and if one is done first the leader steps down. The upload that took 30 s then took 4.
+In d44b05e3 the other keepers tried too after 3 s, and if one was done first the leader stepped down. The upload that took 30 s then took 4.
+But [a slow bucket then kept every leader from starting](slow-puts-keep-every-leader-from-starting.md), which is worse, so that was undone.
+
+Not tried: to compare equal work, such as a put of a new key by each keeper, and never in a leader's start.
 
 ## Test
 
-`LeaderDutiesTest.aLeaderThatTheBucketKeepsWaitingGivesWayOnlyIfTheFaultIsItsOwn`, seen to fail without the fix. It also shows that a bucket which is slow for all causes no election.
-
-## Cost
-
-A virtual thread for each block; not measured. A block that takes over 3 s is put by every keeper.
-
-## Not covered
-
-By reading: a keeper that is already cut off when it wins an election still waits for the client's timeout in its start. Others may not confirm a head that has yet to be checked.
+`LeaderDutiesTest.aLeaderThatTheBucketKeepsWaitingGivesWayOnlyIfTheFaultIsItsOwn`. Its case of the leader's own fault is expected to fail.

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.cluster.Terms;
-import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -73,16 +72,13 @@ final class ChainWriter {
       throws IOException, InterruptedException {
     while (true) {
       try {
-        if (HedgedConfirmation.attempt(context, block, copies)) {
-          return;
-        }
-        break;
+        context.archive().confirm(block, copies);
+        return;
       } catch (Diverged e) {
         throw e;
       } catch (IOException e) {
         patience.afterFailure(block, e);
       }
     }
-    throw new Unavailable("the bucket answers another keeper, and not this one");
   }
 }

@@ -20,6 +20,7 @@ final class CommandLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommandLoop.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
+  private static final Duration ASK_OTHERS_EVERY = Duration.ofSeconds(3);
 
   /** Commands then share a block. Its calls would else take all of a large cluster's leader. */
   private static final Duration GATHERING = Duration.ofMillis(40);
@@ -117,7 +118,7 @@ final class CommandLoop implements AutoCloseable {
     }
     requireFit();
     session.prove();
-    if (context.clock().hasElapsed(HedgedConfirmation.ASK_OTHERS_EVERY, confirmingSince)) {
+    if (context.clock().hasElapsed(ASK_OTHERS_EVERY, confirmingSince)) {
       LOG.warn(failure.getMessage());
       List<String> others = context.otherKeepers();
       Map<String, Boolean> able =

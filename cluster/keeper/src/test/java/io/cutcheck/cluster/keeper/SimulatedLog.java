@@ -59,6 +59,7 @@ final class SimulatedLog {
   final Set<String> withoutBucket = new HashSet<>();
   final Map<String, Duration> bucketDelays = new HashMap<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
+  Optional<Duration> putsAnsweredAfter = Optional.empty();
   String ensemble = "n0,n1,n2";
   Origin origin = Origin.NONE;
   Consumer<String> afterStart = _ -> {};
@@ -184,6 +185,10 @@ final class SimulatedLog {
                 effect.run();
               });
       throw new Unavailable("the bucket did not answer in time");
+    }
+    if ("PUT".equals(verb) && putsAnsweredAfter.isPresent()) {
+      effect.run();
+      cluster.clock().sleep(putsAnsweredAfter.get());
     }
   }
 
