@@ -93,11 +93,6 @@ class Upgrade(RecoveryFaults):
         self._upload_to_each()
         self._survey()
 
-    def _upload_to_each(self) -> None:
-        """Or the next step could stop a node before any client has called it again, and that would count as this step's silence."""
-        for machine in self.lab.machines:
-            self._persist(lambda url: self.clients.upload_new(url, self.rng, self.operator), machines=[machine])
-
     def _watch_refusals(self, machines: list[Machine]) -> None:
         self.lab.await_ready(machines, or_saying=REFUSAL)
         time.sleep(REFUSED_SECONDS)

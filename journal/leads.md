@@ -14,6 +14,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 - A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
 - A keeper of 3.0 knows no earlier attempts of a night, so in mid-upgrade one that is deleted and sent again may pass, as under 3.0.
+- Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
 - A link still fills a batch through a node of 3.0. One early message between two clients satisfies `*_clients_are_ordered`.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
@@ -28,6 +29,10 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so. Through a newer node, a healthy cluster with keepers of 3.0 answered it with 503.
 - A killed `highest` seems to redo its finished searches. A run's second expiry may cancel its open job.
 - Draining a node that is never ready may hang.
+- Other files of a run are now read whole: 100 MiB of JSON with an inner `set` take 30 s. Zeros that unpack to 2 GiB reject their run.
+- A node that the bucket begins to refuse raises the alert, but stays ready. A call with many runs that has too many entries gets 413 without asking larger nodes.
+- After a holder with two damaged snapshots had restarted, `under_replicated` was once still 1 after 40 s.
+- After a restore, an expired run that is sent in another tar may get a rejection that nothing mends. A running node's promised retention may be stale.
 - Under a load of 200, `scripts/test-image` failed on ZooKeeper's line "Unsuccessful handshake".
 
 ## Leads that did not show
@@ -46,3 +51,5 @@ Those that showed have their files in [bugs](bugs).
 | `RunRoutes.logs` unpacks seekable zstd | by reading: that is how `submit` sends a tar, which comes back byte for byte |
 | a bucket's 403 for a missing key | by reading: it gives 503, and is never taken for absence |
 | `/readyz` from 50 nodes on | in simulation |
+| `verify` confirms an `avoidable` of a `for` whose schedule was deleted | by reading: the checker then decides that binding itself |
+| blank nodes on a bucket that has runs but no archive | three real nodes, started twice, answered only 503 |
