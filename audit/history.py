@@ -34,10 +34,11 @@ class History:
         self.asked = {job: call for job, call in self.asked.items() if job[0] not in self.doomed}
 
     def report_in(self, call):
-        """With the newer engine's name for the older's, if the run was sent while an older node could still check it."""
+        """With the newer engine's name for the older's or for both, if the run was sent while an older node could still check it."""
         report = call.get("reply")
         for change in self._engine_changes:
-            if report and report.get("engine") == change["older"] and self._first_sent.get(call["run"], FOREVER) < change["end"]:
+            named = change["older"], "{older}+{newer}".format(**change)
+            if report and report.get("engine") in named and self._first_sent.get(call["run"], FOREVER) < change["end"]:
                 return dict(report, engine=change["newer"])
         return report
 

@@ -461,6 +461,7 @@ class CheckerTest(unittest.TestCase):
             return History([dict(UPLOAD, status=201, start=sent, end=19), change, report], SAMPLES).report_in(report)["engine"]
 
         self.assertEqual([engine("3.0", 9), engine("3.0", 11), engine("2.1", 9)], ["3.1", "3.0", "2.1"])
+        self.assertEqual([engine("3.0+3.1", 9), engine("3.0+3.1", 11)], ["3.1", "3.0+3.1"])
 
     def test_a_silence_lasts_until_the_next_acknowledgement(self):
         self.assertEqual(figures.longest_silence([0, 11, 12, 30], 10, 15), 18)
