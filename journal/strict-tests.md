@@ -37,7 +37,7 @@ Model-reviewed, by somebody who wrote none of them. "Ran" is said where a test w
 | T11, expiry after a rebuild | ran | `afterARebuildRunsExpireUnlessTheyWerePinned` fails if pins are ignored. A renewed age is in one row with the tag that `aCatalogThatHasGoneBack…` compares, and a rebuild replays whole rows. The adapted `restore-forgets-renewed-retention` passed; no test in the build waits for that age |
 | T11, the proof | ran | `ReportReaderTest` now replaces the run during a read with proofs too. It fails if that read takes the successor's check |
 | T11, the listing | read | Its case is gone, since a catalog that awaits a rebuild has stopped. A sweep that races with a file's naming is `CleanUpTest.aSweepLeavesACopyThatIsAboutToBeNamed` |
-| T12, fixes without a test | ran; read `RunTarsTest` | `RunTarsTest` has the damaged tar. `TwoUsersBrowserTest` now has the unmute, with the page's clock stopped, and fails without the fix. `RebuildTest` does require the interruption, by words that only a leftover snapshot gives; its unreached repetition is gone |
+| T12, fixes without a test | ran; read `RunTarsTest` | `RunTarsTest` has the damaged tar. `TwoUsersBrowserTest` now has the unmute, with the page's clock stopped, and fails without the fix. `RebuildTest` does require the interruption, by words that only a leftover snapshot gives. Its repetition was removed as unreached, and put back when a later history reached it: an interrupted rebuild may say that it is to be run again |
 | T13, expected failures | read | Two are in `open-bugs` again. `TreeImportTest` and `test_upgrade.py` have the fix of the third |
 | T14, `Api` repeats a 503 | ran | It had repeated nothing since `3eba5792`, which changed the refusal's words, and is deleted. So a right refusal by a node that has stood still fails a test too. **`LateCallsTest` looked for the old words as well**, so its case of a dated call after a pause could not fail. It now fails if such a call is dated back, and a control holds the words. A scan for other forbidden texts that occur nowhere in the product found no second case |
 | T14, `BoundedSkewTest` | ran | The floor of 60 is back for the usual seeds, which give 78. Other seeds keep the lower one. **Open:** `NightWaitsBenchmark`, which was not run |
