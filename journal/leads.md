@@ -20,7 +20,6 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Others**
 
-- After a node's death, the longest wait of a full-size run is [8 s more than under 3.0](promise-checks.md#a-night-with-a-killed-node).
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
 - An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.

@@ -655,7 +655,15 @@ Every run was decided, and every verdict was the planted one.
 | processor time, with the start and the client | 547 s (522 to 560) | 565 s (555 to 570) |
 | the longest wait of a run | 19.4 s (18.8 to 22.1) | 27.7 s (23.5 to 28.0) |
 
-So the checks of hashes and copies cost about 3% of processor time. The longer wait has not been traced.
+So the checks of hashes and copies cost about 3% of processor time.
+
+The same again, with 7b6771ce. Every verdict was the planted one. The longer wait did not recur: it differs as much between two nights of one version.
+
+| median, and range | a69feb80 | 7b6771ce |
+| --- | --- | --- |
+| the night | 36.4 s (35.6 to 39.1) | 37.2 s (36.9 to 41.4) |
+| processor time | 506 s (506 to 552) | 530 s (525 to 573) |
+| the longest wait of a run | 19.8 s (18.1 to 28.6) | 20.0 s (18.8 to 23.9) |
 
 ## The long forms of `run`, on 3.1
 
@@ -679,3 +687,23 @@ The two whose logs were read were still saving checkpoints. The overload is the 
 **That is no proof, and the seed has not been run alone.**
 
 Not run on 3.1: the other 36 faults of that deck, but for `broken_links`, `failing_question`, `warm_rolling_restart`, `lost_reports` and `unread_damage`; four of the archive's eight; the long attacks; the long expiry; and a bucket with its whole deck or at full pace.
+
+## The other forms, on 3.1
+
+An author of the fixes ran these at full pace, on three to seven cores. The machine's load was 50 to 140, and over 200 in the last minutes of those that were stopped.
+After a rebuild the audit reads everything back while its clients go on adding runs. That took up to half an hour, so three runs were stopped.
+
+| commit | form | result |
+| --- | --- | --- |
+| `14c38cdf` | `race --seed 130101` | 44 of 44, with 47,932 calls and 31 faults |
+| `14c38cdf` | `alone --seed 130103 --older` 3.0 | **20 of 27**. Seven trials gave `submit` a bare folder of runs, which 3.1 refuses. With `'FOLDER/*'` those seven were kept |
+| `14c38cdf` | `recover --seed 130102` | **no pass**: stopped in the 14th of 19 recipes. But for the closing reads, no rule was broken |
+| `67239bd0` | `large --seed 130104` | kept, with 415 full-size runs and 13 faults |
+| `67239bd0` | `upgrade --teams --seed 130105 --older` 3.0 | **no pass**: it went through every step, and was stopped in the closing reads. **Two more rules were broken**, below |
+| `fc7f76a0` | `recover --seed 130106`, twelve recipes | **stuck in the first**: [blank-keepers-outrun-the-one-with-data](bugs/blank-keepers-outrun-the-one-with-data.md) |
+| `fc7f76a0` | `recover --seed 130107`, three recipes | **no pass**: stopped in the third, unjudged |
+
+Both rules of seed 130105 were the audit's mistakes. Eleven readings had a head that differed; those looked at named the engine `3.0+3.1`, as documented, which the audit now knows.
+One run of 16,304 seemed to lack a copy. The only look at the disks took 277 s, and its pack was written again 12 s into it. Afterwards each of the new packs that name it was on three disks.
+
+An independent tester's five records, with 38,000 entries and 76 faults, broke no rule. With that tester's own scripts, 73 promises were kept, 6 broken and 54 untried.

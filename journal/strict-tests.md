@@ -68,3 +68,14 @@ By somebody who had written none of these rules. The changes are that reviewer's
 | T5, slowed clients | ran | **Mostly open.** The bursts passed at full pace, but the longest decks did not end on seven cores |
 | T6, decks without their last kinds | ran | Mended earlier. `audit/test_faults.py` now holds every deck to it, and fails with the old count |
 | T7, packs of single uploads | ran | No promise depends on the threshold. `singles_and_power_loss` judges those packs' copies, and now fails if none was made. It is in no deck |
+
+## The latest changes
+
+Another reader found the changed rules of the audit, the pinned differences, `LateCallsTest` and the rehearsals right and no laxer, with these exceptions:
+
+- The survey of replicas also excuses a run that was in two packs before the fault.
+- `RebuildTest` repeats an interrupted rebuild after any `Unavailable`, as it did before.
+- `TraceLoaderTest`'s bound has tripled, with [the product's](bugs/smaller-heap-strands-a-run-that-fits.md).
+- A case of `LeaderDutiesTest` is expected to fail, since [its fix was undone](bugs/slow-puts-keep-every-leader-from-starting.md).
+
+`MembershipTest.aNodeThatIsToReplaceAnUnknownServerIsNotReady` failed once. It took "runs no server" for "has given up", which now also holds while a node still tries. It waits for the reason instead, and asserts all that it did.

@@ -199,8 +199,11 @@ class MembershipTest {
               "--keepers=" + servers.connectString(0, 1, 2),
               "--keeper-port=" + servers.address(3).port(),
               "--replace-keeper=" + servers.address(4))) {
-        Eventually.holds("it to give up", () -> heir.isMember() && !heir.self().runsZooKeeper());
+        Eventually.holds(
+            "it to give up",
+            () -> heir.isMember() && heir.whyNotReady().contains("--replace-keeper names"));
 
+        assertThat(heir.self().runsZooKeeper()).isFalse();
         assertThat(heir.ready()).isFalse();
         assertThat(heir.whyNotReady()).contains("--replace-keeper", servers.connectString(1));
       }
