@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -382,12 +383,25 @@ class ManyRunsTest {
   private static long filesWith(String text) throws IOException {
     long count = 0;
     for (int node = 0; node < 3; node++) {
-      try (Stream<Path> files = Files.walk(cluster.node(node).data().resolve("store"))) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          count += Files.readString(file, ISO_8859_1).contains(text) ? 1 : 0;
-        }
-      }
+      count += filesWith(text, cluster.node(node).data().resolve("store"));
     }
     return count;
+  }
+
+  private static long filesWith(String text, Path place) throws IOException {
+    try {
+      if (!Files.isDirectory(place)) {
+        return Files.readString(place, ISO_8859_1).contains(text) ? 1 : 0;
+      }
+      long count = 0;
+      try (Stream<Path> children = Files.list(place)) {
+        for (Path child : children.toList()) {
+          count += filesWith(text, child);
+        }
+      }
+      return count;
+    } catch (NoSuchFileException e) {
+      return 0; // The node removed it meanwhile, as it does its disk's probe.
+    }
   }
 }
