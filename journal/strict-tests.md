@@ -79,4 +79,4 @@ Another reader found the changed rules of the audit, the pinned differences, `La
 - A case of `LeaderDutiesTest` is expected to fail, since [its fix was undone](bugs/slow-puts-keep-every-leader-from-starting.md).
 
 `MembershipTest.aNodeThatIsToReplaceAnUnknownServerIsNotReady` failed once. It took "runs no server" for "has given up", which now also holds while a node still tries. It waits for the reason instead, and asserts all that it did.
-`ManyRunsTest.singleUploadsThatCrowdIntoABatchShareFiles` failed once, when a node removed its disk's probe while the test counted files. A file that has gone now counts as no copy.
+`ManyRunsTest.singleUploadsThatCrowdIntoABatchShareFiles` failed once, when a node removed its disk's probe while the test counted files. It now passes over that one file.

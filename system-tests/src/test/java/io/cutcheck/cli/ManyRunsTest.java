@@ -13,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -388,20 +387,17 @@ class ManyRunsTest {
     return count;
   }
 
+  /** Without the disk's probe, which comes and goes. */
   private static long filesWith(String text, Path place) throws IOException {
-    try {
-      if (!Files.isDirectory(place)) {
-        return Files.readString(place, ISO_8859_1).contains(text) ? 1 : 0;
-      }
-      long count = 0;
-      try (Stream<Path> children = Files.list(place)) {
-        for (Path child : children.toList()) {
-          count += filesWith(text, child);
-        }
-      }
-      return count;
-    } catch (NoSuchFileException e) {
-      return 0; // The node removed it meanwhile, as it does its disk's probe.
+    if (!Files.isDirectory(place)) {
+      return Files.readString(place, ISO_8859_1).contains(text) ? 1 : 0;
     }
+    long count = 0;
+    try (Stream<Path> children = Files.list(place)) {
+      for (Path child : children.filter(it -> !it.endsWith(".cutcheck-probe")).toList()) {
+        count += filesWith(text, child);
+      }
+    }
+    return count;
   }
 }
