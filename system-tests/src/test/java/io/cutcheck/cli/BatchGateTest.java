@@ -599,7 +599,7 @@ class BatchGateTest {
 
     submit(suite, "warned-2", run("warned-b"));
     api.send("DELETE", "/v1/runs/warned-a", BodyPublishers.noBody()).is(204);
-    assertThat(submit(suite, "warned-2", "--strict").exit()).as("deleted").isZero();
+    assertThat(submit(suite, "warned-2", "--strict").exit()).as("deleted").isEqualTo(2);
     assertThat(submit(suite, "warned-2", run, GATE, "--strict").exit()).as("anew").isZero();
   }
 

@@ -16,6 +16,7 @@ import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.team.TokenRow;
@@ -216,6 +217,42 @@ class SharedRunsTest {
     assertThat(client.batch("night").orElseThrow().counts().rejected()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIfOnlyItsOwnUploadHadAWarning(boolean expired) {
+    client.run(client.upload("r", "night"));
+    repeatWithAWarning("pull");
+    if (expired) {
+      expireIn("night", "pull");
+    }
+
+    client.run(new DeleteRun(client.now(), "r"));
+    assertThat(client.batch("night").orElseThrow().counts().rejected()).isZero();
+    assertThat(client.batch("pull").orElseThrow().counts().rejected()).isOne();
+    client.run(client.upload("r", "pull"));
+    assertThat(client.batch("pull").orElseThrow().counts().rejected()).isZero();
+  }
+
+  @Test
+  void aDeletionClearsTheWarningOfABatchThatHasTheRunToItself() {
+    client.run(client.upload("r", "b"));
+    repeatWithAWarning("b");
+
+    client.run(new DeleteRun(client.now(), "r"));
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).isZero();
+  }
+
+  @Test
+  void otherLogsInPlaceOfAnExpiredRunDoNotClearItsWarning() {
+    client.run(client.upload("r", "b"));
+    repeatWithAWarning("b");
+    expireIn("b");
+
+    client.run(client.upload("r", "other logs", "b", null, Map.of()));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).isOne();
+  }
+
   @Test
   void stoppingADeletedBatchMakesNoNewOne() {
     client.run(client.upload("r", "b"));
@@ -237,6 +274,26 @@ class SharedRunsTest {
 
     OrderRow.Tally tally = Orders.await(client.catalog, order, Duration.ZERO, Clock.SYSTEM).tally();
     assertThat(tally.pinned().size() + tally.morePinned()).isEqualTo(1003);
+  }
+
+  /** The run's verdicts pass. */
+  private void repeatWithAWarning(String batch) {
+    ObjectNode json = CatalogCodec.MAPPER.valueToTree(client.upload("r", batch).runs().getFirst());
+    json.putArray("warnings").add("c.jsonl.bak is ignored");
+    RunUpload warned = CatalogCodec.MAPPER.convertValue(json, RunUpload.class);
+    client.run(new Upload(null, "n1", List.of(warned)));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+  }
+
+  /** A later run keeps the batches. */
+  private void expireIn(String... batches) {
+    for (int minute = 0; minute < 2 * Client.RETENTION.toMinutes(); minute++) {
+      for (String batch : batches) {
+        client.run(client.upload("later", "logs", batch, null, Map.of()));
+      }
+      client.pass(Duration.ofMinutes(1));
+    }
+    assertThat(client.stored("r")).isEmpty();
   }
 
   private void dropWishes() {

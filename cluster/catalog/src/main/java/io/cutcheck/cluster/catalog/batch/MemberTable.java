@@ -185,15 +185,14 @@ public final class MemberTable {
 
   /**
    * Whether the member keeps the batch from passing, and nothing would without it. A twin leaves
-   * its results under its other name. A repeat's warning does not count, since only a deletion
-   * clears it.
+   * its results under its other name.
    */
   public static boolean wouldGoUnnoticed(Rows rows, String name, String run) {
     BatchRow batch = BatchTable.require(rows, name);
     return !batch.deleting()
         && MEMBERS.has(rows, batch.id(), run)
         && !Rejections.isTwin(rows, batch, run)
-        && (ResultTable.needsAttention(rows, name, run) || !wasAskedAll(rows, name, run));
+        && (ResultTable.needsAttention(rows, name, run) || !isSettled(rows, name, run));
   }
 
   public static void expire(Transaction tx, String batch, String run) {
