@@ -27,5 +27,5 @@ A put, a get and three deletes at each start, so a node that starts while the bu
 
 ## Not covered
 
-By reading: if no admitted node answers, as after a stop of all nodes, the first leader's bucket counts if it has the newest block, as in a move. The nodes on the other bucket are then refused as they start, but one that was
+By reading: if no admitted node answers, as after a stop of all nodes, [the bucket of most keepers](mirror-keeper-leads-after-a-cold-start.md) counts if it has the newest block, as in a move. The nodes on the other bucket are then refused as they start, but one that was
 frozen or cut off all that while is not. A node of 3.0 answers a challenge though it was never given one.

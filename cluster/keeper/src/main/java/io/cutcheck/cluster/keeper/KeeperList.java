@@ -56,6 +56,14 @@ final class KeeperList {
     return known.nodes();
   }
 
+  /** More than half of the ZooKeeper servers, up or not, or of the seats that members can fill. */
+  int majority() {
+    List<Member> members = peers.all();
+    int all =
+        bySeats ? Math.min(Arbiter.SEATS, members.size()) : nodes().size() + peers.serversDown();
+    return members == peers.all() ? all / 2 + 1 : majority();
+  }
+
   boolean hasSelf() {
     return nodes().contains(peers.self().id());
   }

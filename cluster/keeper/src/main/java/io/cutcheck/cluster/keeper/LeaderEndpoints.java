@@ -34,6 +34,8 @@ final class LeaderEndpoints {
     calls.serve(LogCall.REBUILD, this::rebuild);
     calls.serve(LogCall.CONFIRM, this::confirm);
     calls.serve(
+        LogCall.LOOK, asked -> shared.looksFor(LogBlock.decode(asked.encoded().getFirst())));
+    calls.serve(
         LogCall.CLOCK,
         _ ->
             new LogCall.ClockReading(

@@ -55,6 +55,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
       new LogCall<>("clock", Caller.class, ClockReading.class, SHORT);
   static final LogCall<Blocks, Boolean> CONFIRM =
       new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
+  static final LogCall<Blocks, Boolean> LOOK =
+      new LogCall<>("look", Blocks.class, Boolean.class, LONG);
 
   static final LogCall<Caller, BlockId> ROWS_AT =
       new LogCall<>("rows-at", Caller.class, BlockId.class, LONG);

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Shows that this node's writes reach the bucket that the others read, which no read can tell from
  * a mirror of it. A node is admitted once an admitted one has found its {@link BucketChallenge}.
- * The first is a leader whom nobody contradicts.
+ * The first is a leader whose challenge most keepers find.
  */
 final class SharedBucket {
   /** A challenge that a leader of 3.0 does not find holds up its next block for a second. */
@@ -48,17 +49,46 @@ final class SharedBucket {
             .map(Member::id)
             .filter(id -> !id.equals(context.self()))
             .toList();
-    Optional<String> why = head.position() == 1 ? Optional.empty() : ask(head, others);
-    if (why.isEmpty()) {
+    Optional<String> why = ask(head, others);
+    if (why.isEmpty() && admittedTo != head.id().cluster()) {
+      requireMostKeepers(head);
       admit(head);
     }
     return why;
   }
 
+  /** For when no admitted node answers. This keeper counts as one. */
+  private void requireMostKeepers(LogBlock head) throws IOException, InterruptedException {
+    int majority = context.keepers().majority();
+    if (majority == 1 || !(context.archive() instanceof BucketArchive bucket)) {
+      return;
+    }
+    Map<String, Boolean> found = challenge(bucket, head, context.otherKeepers(), LogCall.LOOK);
+    int finders = 1 + Collections.frequency(found.values(), true);
+    if (finders < majority) {
+      throw NotServing.forNow(
+          "%d keepers must see what %s writes to %s, and only %d can. Start the others, and give every node the same --store and --store-endpoint"
+              .formatted(majority, context.self(), bucket.location(), finders));
+    }
+  }
+
+  private Map<String, Boolean> challenge(
+      BucketArchive bucket,
+      LogBlock block,
+      List<String> nodes,
+      LogCall<LogCall.Blocks, Boolean> call)
+      throws IOException, InterruptedException {
+    if (nodes.isEmpty()) {
+      return Map.of();
+    }
+    try (BucketChallenge challenge = bucket.challenge(block)) {
+      return context.ask(nodes, call, LogCall.Blocks.of(List.of(challenge.question())));
+    }
+  }
+
   private Optional<String> ask(LogBlock block, List<String> nodes)
       throws IOException, InterruptedException {
     if (admittedTo == block.id().cluster()
-        || nodes.isEmpty()
         || !(context.archive() instanceof BucketArchive bucket)) {
       admit(block);
       return Optional.empty();
@@ -67,10 +97,7 @@ final class SharedBucket {
         && !context.clock().hasElapsed(AFTER_REFUSAL, last.atNanos())) {
       return Optional.of(last.why());
     }
-    Map<String, Boolean> found;
-    try (BucketChallenge challenge = bucket.challenge(block)) {
-      found = context.ask(nodes, LogCall.CONFIRM, LogCall.Blocks.of(List.of(challenge.question())));
-    }
+    Map<String, Boolean> found = challenge(bucket, block, nodes, LogCall.CONFIRM);
     if (found.containsValue(true)) {
       admit(block);
     } else if (!found.isEmpty()) {
@@ -101,8 +128,15 @@ final class SharedBucket {
 
   /** Answers another node's challenge, and fails if this one can't tell. */
   boolean finds(LogBlock question) throws IOException {
-    if (admittedTo == question.id().cluster()
-        && context.archive() instanceof BucketArchive bucket) {
+    if (admittedTo != question.id().cluster()) {
+      throw NotServing.forNow(context.self() + " is not known to have the cluster's bucket");
+    }
+    return looksFor(question);
+  }
+
+  /** The same, whether or not this node's bucket is the cluster's. */
+  boolean looksFor(LogBlock question) throws IOException {
+    if (context.archive() instanceof BucketArchive bucket) {
       boolean found = false;
       try {
         found = bucket.has(question.home(), question.previous());
@@ -113,6 +147,6 @@ final class SharedBucket {
         }
       }
     }
-    throw NotServing.forNow(context.self() + " is not known to have the cluster's bucket");
+    return false;
   }
 }

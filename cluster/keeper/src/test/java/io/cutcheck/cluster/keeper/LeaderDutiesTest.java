@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -196,15 +197,101 @@ class LeaderDutiesTest {
   }
 
   /** The copy is one way, and has each object sooner than any request could see it. */
-  private static void restartOnAMirror(SimulatedLog log, String node) throws Exception {
+  private static void giveAMirror(SimulatedLog log, String... nodes) {
     var mirror = new MemoryBucket(true);
     log.cluster
         .clients()
         .repeat(
             "mirroring", Duration.ofMillis(5), () -> mirror.objects().putAll(log.bucket.objects()));
+    for (String node : nodes) {
+      log.otherStores.put(node, Optional.of(mirror));
+    }
+  }
+
+  private static void restartOnAMirror(SimulatedLog log, String node) throws Exception {
+    giveAMirror(log, node);
     log.kill(node);
-    log.otherStores.put(node, Optional.of(mirror));
     log.start(node);
+  }
+
+  private static SimulatedLog stopped(SimulatedCluster cluster, int nodes) throws Exception {
+    SimulatedLog log = founded(cluster, nodes, Home.BUCKET);
+    cluster.zooKeeper().configureServers(log.keepers().size());
+    for (String node : log.nodes) {
+      log.kill(node);
+    }
+    cluster.clock().sleep(Duration.ofSeconds(30));
+    return log;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void aKeeperOnAMirrorDoesNotTakeOverAfterAStopOfAllNodes(int secondsAhead) {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = stopped(cluster, 3);
+          giveAMirror(log, "n0");
+          log.start("n0");
+          log.await("n0 is elected", () -> log.arbiter.leader().equals(Optional.of("n0")));
+          cluster.clock().sleep(Duration.ofSeconds(secondsAhead));
+          log.startAll();
+
+          assertOnlyTheMirrorIsRefused(log);
+          assertThat(log.read("n1", new Ledger.All())).hasSize(2);
+        });
+  }
+
+  @Test
+  void aKeeperOnAMirrorDoesNotTakeOverANewCluster() {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 3, Home.BUCKET, Set.of());
+          giveAMirror(log, "n0");
+          List.of("n1", "n2").forEach(log.arbiter::cutOff);
+          log.startAll();
+          log.await("n0 is elected", () -> log.arbiter.leader().equals(Optional.of("n0")));
+          log.arbiter.heal();
+
+          assertOnlyTheMirrorIsRefused(log);
+          assertThat(log.read("n1", new Ledger.All())).hasSize(1);
+        });
+  }
+
+  private static void assertOnlyTheMirrorIsRefused(SimulatedLog log) throws Exception {
+    assertThatThrownBy(() -> log.execute("n0", new Ledger.Append("lost", 0)))
+        .isInstanceOf(Unavailable.class);
+    log.cluster.clock().sleep(Duration.ofSeconds(20));
+    log.execute("n1", new Ledger.Append("kept", 0));
+    assertThat(log.service("n0").whyNotReady()).get().asString().contains("--store-endpoint");
+    assertThat(log.service("n2").whyNotReady()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, n0, false",
+    "1, n0, true",
+    "3, n0 n2, false",
+    "3, n1 n2, true",
+    "4, n0 n1 n2 n3, true"
+  })
+  void mostKeepersStartByThemselvesOnTheBucketOrOnACopy(int size, String back, boolean moved) {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          SimulatedLog log = stopped(cluster, size);
+          var copy = new MemoryBucket(true);
+          copy.objects().putAll(log.bucket.objects());
+          List<String> nodes = List.of(back.split(" "));
+          for (String node : nodes) {
+            log.otherStores.put(node, Optional.of(moved ? copy : log.bucket));
+            log.start(node);
+          }
+
+          assertThat(log.execute(nodes.getLast(), new Ledger.Append("second", 0)).number())
+              .isEqualTo(2);
+        });
   }
 
   @ParameterizedTest
@@ -242,8 +329,10 @@ class LeaderDutiesTest {
         cluster -> {
           SimulatedLog log = founded(cluster, 4, Home.BUCKET);
           log.withoutBucket.addAll(log.nodes);
+          giveAMirror(log, "n0", "n1", "n2");
           for (String node : log.keepers()) {
-            restartOnAMirror(log, node);
+            log.kill(node);
+            log.start(node);
             log.withoutBucket.remove(node);
           }
           cluster.clock().sleep(Duration.ofSeconds(60));

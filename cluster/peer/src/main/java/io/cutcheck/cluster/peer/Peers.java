@@ -241,6 +241,11 @@ public final class Peers {
     return leftAtNanos.keySet().stream().filter(node -> find(node).isEmpty()).sorted().toList();
   }
 
+  /** How many of the cluster's own ZooKeeper servers are on no member. */
+  public int serversDown() {
+    return membership.serversDown();
+  }
+
   /** Whether a node with a ZooKeeper server has not joined since this one started. */
   public boolean awaitsAServer() {
     return membership.serversDown() > departed().size();
