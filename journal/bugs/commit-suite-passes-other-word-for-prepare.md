@@ -25,4 +25,4 @@ A request to prepare was lost, and the coordinator committed anyway. With `kind 
 
 A run whose requests have other fields no longer passes until `tpc_kind`, `tpc_prepare` and `tpc_txn` name them.
 
-At first the question also failed a healthy run that logs its decisions' messages, but no requests. Those no longer count, if they are spelt like the decisions or the outcomes. That case has no test in the build yet.
+At first the question also failed a healthy run that logs its decisions' messages, but no requests. Those no longer count, if they are spelt like the decisions or the outcomes. `SharedSuitesTest.aDecisionIsNoUnknownRequestToPrepare` has that case.

@@ -14,7 +14,7 @@ By reading, `lock_has_waited` nests two histories within `events`.
 
 ## Fix
 
-In part. The last five states are tried before the history, which decides that run. Thousands of grants that each come later still, to transactions whose names are reused, remain `incomplete`. Three forms with `max` over the history were tried, and none answered in 7 s. The engine would need an index for the last earlier state with a property.
+In part. The last five states are tried before the history, which decides that run. Thousands of grants that each come later still, to transactions whose names are reused, remain `incomplete`. Three forms with `max` over the history were tried, and none answered in 7 s. Nor did a doubled count in place of `any`, or a `max` over the ends of waits, in 12 s. The engine would need an index for the last earlier state with a property.
 
 ## Test
 

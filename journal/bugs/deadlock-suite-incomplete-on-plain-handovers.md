@@ -14,12 +14,13 @@ By reading, its two nested histories are paid for even where the wait was just b
 
 ## Fix
 
-Open. None was tried.
+Both deadlock suites first count the handovers that the last five states do not explain, and search the history only if there is one.
 
 ## Test
 
-`open-bugs/deadlock-suite-incomplete-on-plain-handovers`, which is expected to fail.
+`SharedSuitesTest.manyPlainHandoversAreDecided`.
 
 ## Cost
 
 [The fix for timed-out waits](deadlock-suite-passes-after-a-timeout.md) made late grants dearer: 1,000 of them passed before it, and are now `incomplete`.
+[That is still open](deadlock-suite-incomplete-on-late-grants.md). The question's witness is now the end of the run.

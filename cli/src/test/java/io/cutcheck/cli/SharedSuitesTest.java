@@ -179,6 +179,141 @@ class SharedSuitesTest {
     assertThat(cutcheck("check", run, suite, "--only=only_*", "--only=serial*").exit()).isZero();
   }
 
+  /**
+   * The second client reads long after the first has written. They greet before, and part after.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "register, 0, inf, false, 1",
+    "register, 1, inf, true, 1",
+    "register, 0, 10, false, 1",
+    "register, 1, 10, false, 0",
+    "register, 0, 6000, false, 0",
+    "register, 1, 6000, true, 0",
+    "isolation, 0, inf, false, 1",
+    "isolation, 0, inf, true, 1",
+    "isolation, 1, inf, true, 1",
+    "isolation, 0, 10, false, 1",
+    "isolation, 1, 10, false, 0",
+    "isolation, 0, 6000, true, 0"
+  })
+  void anEarlyMessageDoesNotOrderWhatFollows(
+      String suite, int seen, String skew, boolean part, int exit, @TempDir Path run)
+      throws IOException {
+    String client =
+        """
+        {"ts":0,"send":[{"id":"hi#","to":"c@"}]}
+        {"ts":0,"recv":["hi@"]}
+        {"ts":%d,"label":"begin","set":{"txn":#,"read":{},"wrote":{}},"send":[{"id":"q#","to":"c#","data":{"kind":"%s","op":#,"key":"x","value":#}}]}
+        {"ts":%1$d,"recv":["q#"],"send":[{"id":"a#","to":"c#","data":{"kind":"ok","op":#,"value":%d}}]}
+        {"ts":%1$d,"recv":["a#"],"label":"commit","set":{"%s":{"x":%3$d}}}
+        {"ts":9000}
+        """;
+    if (part) {
+      client += "{\"send\":[{\"id\":\"bye#\",\"to\":\"c@\"}]}\n{\"recv\":[\"bye@\"]}";
+    }
+    Files.writeString(
+        run.resolve("c1.jsonl"),
+        client.formatted(100, "put", 1, "wrote").replace('#', '1').replace('@', '2'));
+    Files.writeString(
+        run.resolve("c2.jsonl"),
+        client.formatted(5000, "get", seen, "read").replace('#', '2').replace('@', '1'));
+    String only = suite.equals("register") ? "--only=*_some_schedule" : "--only=strict_*";
+    Path file = SUITES.resolve(suite + ".toml");
+
+    Ran checked = cutcheck("check", run, "--suite", file, only, "--only=*_ordered", "--skew", skew);
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commit, 0", "committed, 0", "vote_request, 1"})
+  void aDecisionIsNoUnknownRequestToPrepare(String kind, int exit, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("bank-a.jsonl"),
+        """
+        {"set":{"txn":{"t1":"prepared"}},"send":[{"id":"v","to":"coordinator"}]}
+        {"recv":["d"],"set":{"txn":{"t1":"committed"}}}
+        """);
+    Files.writeString(
+        run.resolve("coordinator.jsonl"),
+        """
+        {"recv":["v"],"set":{"decision":{"t1":"commit"}},"send":[{"id":"d","to":"bank-a","data":{"kind":"%s","txn":"t1"}}]}
+        """
+            .formatted(kind));
+
+    Ran checked = cutcheck("check", run, "--suite", SUITES.resolve("two-phase-commit.toml"));
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  /** A request of another kind that is acted on later, and a vote on which the asker prepares. */
+  @ParameterizedTest
+  @CsvSource({"vote_request, active, 1", "prepare, prepared, 0"})
+  void requestsToPrepareAreToldFromVotes(String kind, String phase, int exit, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("n1.jsonl"),
+        """
+        {"send":[{"id":"r","to":"n2","data":{"kind":"%s","txn":"t1"}}]}
+        {"recv":["v"],"set":{"txn":{"t1":"%s"}}}
+        """
+            .formatted(kind, phase));
+    Files.writeString(
+        run.resolve("n2.jsonl"),
+        """
+        {"recv":["r"]}
+        {"set":{"txn":{"t1":"prepared"}},"send":[{"id":"v","to":"n1","data":{"kind":"yes","txn":"t1"}}]}
+        """);
+
+    Ran checked =
+        cutcheck(
+            "check",
+            run,
+            "--suite=" + SUITES.resolve("two-phase-commit.toml"),
+            "--only=tpc_requests_are_known",
+            "--param=tpc_coordinators=n?",
+            "--param=tpc_participants=" + (phase.equals("prepared") ? "n?" : "n2"));
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0", "'\"reply\"', 1"})
+  void aLaterSnapshotDoesNotExcuseAStaleEntry(String heard, int exit, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("n1.jsonl"),
+        """
+        {"set":{"role":"follower","log_term":{"1":1},"log_hash":{"1":11}}}
+        {"set":{"commit":1,"applied":1,"state_hash":11,"log_term":null,"log_hash":null},"send":[{"id":"reply","to":"n2"}]}
+        """);
+    Files.writeString(
+        run.resolve("n2.jsonl"),
+        """
+        {"set":{"role":"leader","log_term":{"1":2,"2":2},"log_hash":{"1":21,"2":22}}}
+        {"set":{"commit":2,"applied":2,"state_hash":22}}
+        {"recv":[%s],"set":{"log_term":{"1":null},"log_hash":{"1":null}}}
+        """
+            .formatted(heard));
+
+    Ran checked =
+        cutcheck("check", run, "--suite", SUITES.resolve("raft.toml"), "--only=*_machine_safety");
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @Test
+  void manyPlainHandoversAreDecided(@TempDir Path run) throws IOException {
+    String handovers =
+        """
+        {"set":{"waits":{"t1":"x"}}} {"set":{"holder":{"x":"t1"},"waits":null}}
+        {"set":{"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":null}}
+        """;
+    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, handovers.repeat(7500), run);
+  }
+
   @Test
   void thousandsOfLateGrantsAreDecided(@TempDir Path run) throws IOException {
     String handovers =
