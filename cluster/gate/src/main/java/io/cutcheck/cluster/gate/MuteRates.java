@@ -67,7 +67,34 @@ final class MuteRates {
 
   private static MutedFailure withRate(MutedFailure it, Rate rate) {
     return new MutedFailure(
-        it.question(), it.wording(), it.key(), rate.failed(), rate.runs(), it.line(), it.guessed());
+        it.question(),
+        it.wording(),
+        it.key(),
+        rate.failed(),
+        rate.runs(),
+        it.line(),
+        it.guessed(),
+        it.shortBatch());
+  }
+
+  /** Notes whether the last night that has the failure is short. */
+  static MutedFailure withShortBatch(MutedFailure it, List<Night> nights) {
+    long batch =
+        nights.reversed().stream()
+            .filter(night -> night.seen().map(Way::of).anyMatch(Way.of(it)::equals))
+            .findFirst()
+            .filter(night -> !night.whole())
+            .map(Night::batchId)
+            .orElse(0L);
+    return new MutedFailure(
+        it.question(),
+        it.wording(),
+        it.key(),
+        it.failed(),
+        it.runs(),
+        it.line(),
+        it.guessed(),
+        batch);
   }
 
   static boolean isBeyond(Rate rate, Rate muted) {
@@ -115,7 +142,7 @@ final class MuteRates {
 
   /**
    * Those that were seen earlier, and an issue's other failures at their lowest rate up to the
-   * first whole night that has them.
+   * first whole night that has them. Nights before a failure's short batch do not count.
    */
   static List<MutedFailure> firstSeen(
       List<MutedFailure> issue, List<MutedFailure> earlier, List<Night> nights) {
@@ -124,6 +151,7 @@ final class MuteRates {
     var lowest = new LinkedHashMap<Way, Rate>();
     for (Night night : nights) {
       Sample sample = Sample.of(night, ways);
+      ratedAfter(night, issue).forEach(sample.failed::remove);
       for (Way way : sample.failed.keySet()) {
         lowest.merge(way, sample.rate(way), BinaryOperator.minBy(Rate.LOWEST_FIRST));
       }
@@ -138,10 +166,23 @@ final class MuteRates {
 
   /** Those of {@link #firstSeen} that no later night or run can change. */
   static List<MutedFailure> settled(
-      List<MutedFailure> seen, List<MutedFailure> earlier, List<Night> nights) {
+      List<MutedFailure> issue,
+      List<MutedFailure> seen,
+      List<MutedFailure> earlier,
+      List<Night> nights) {
     Set<Way> ways = earlier.stream().map(Way::of).collect(Collectors.toCollection(HashSet::new));
-    nights.stream().filter(Night::whole).flatMap(Night::seen).map(Way::of).forEach(ways::add);
+    for (Night night : nights.stream().filter(Night::whole).toList()) {
+      Set<Way> later = ratedAfter(night, issue);
+      night.seen().map(Way::of).filter(way -> !later.contains(way)).forEach(ways::add);
+    }
     return seen.stream().filter(it -> ways.contains(Way.of(it))).toList();
+  }
+
+  private static Set<Way> ratedAfter(Night night, List<MutedFailure> issue) {
+    return issue.stream()
+        .filter(it -> night.batchId() < it.shortBatch())
+        .map(Way::of)
+        .collect(Collectors.toSet());
   }
 
   /** The first few together, up to one that is plainly of another rate. */

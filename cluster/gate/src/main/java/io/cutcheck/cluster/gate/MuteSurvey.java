@@ -39,7 +39,10 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
               .filter(it -> it.id().equals(issue))
               .flatMap(it -> line.heldRates(it).stream())
               .toList();
-      rated.addAll(renewed(line.name(), withRewordings(own, failures, line.nights()), before));
+      for (MutedFailure it :
+          renewed(line.name(), withRewordings(own, failures, line.nights()), before)) {
+        rated.add(old.contains(it) ? it : MuteRates.withShortBatch(it, line.nights()));
+      }
     }
     // A node of 3.0 knows of no lines here, and takes the first.
     rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
@@ -86,7 +89,8 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
                       had.failed(),
                       had.runs(),
                       had.line(),
-                      true))
+                      true,
+                      0))
           .forEach(reworded::add);
     }
     List<MutedFailure> elsewhere = MuteRates.measure(null, reworded, batches(_ -> true));

@@ -22,7 +22,7 @@ record RecordedLine(String name, List<Night> nights, List<MuteOnLine> stored) {
         .toList();
   }
 
-  /** The same, with each that was a guess held to its first night's. */
+  /** The same, with each that was a guess, or a short night's, held to its first whole night's. */
   List<MutedFailure> heldRates(IssueRow issue) {
     return MuteRates.adjusted(
         ownRates(issue), fromNights(issue).rates(), Rate.LOWEST_FIRST.reversed());
@@ -49,7 +49,9 @@ record RecordedLine(String name, List<Night> nights, List<MuteOnLine> stored) {
     }
     List<MutedFailure> first =
         MuteRates.firstSeen(
-            own.isEmpty() ? all : own.stream().filter(MutedFailure::guessed).toList(),
+            own.isEmpty()
+                ? all
+                : own.stream().filter(it -> it.guessed() || it.shortBatch() != 0).toList(),
             known.map(MuteOnLine::rates).orElse(List.of()),
             nights);
     return new MuteOnLine(issue.id(), mutedAt, false, first);
@@ -59,21 +61,24 @@ record RecordedLine(String name, List<Night> nights, List<MuteOnLine> stored) {
   List<MuteOnLine> unstored(List<IssueRow> issues, Night next) {
     return issues.stream()
         .filter(issue -> issue.mute().value() != null && !precedes(next, issue))
-        .map(this::fromNights)
         .map(this::settled)
         .filter(it -> !it.rates().isEmpty() && !stored.contains(it))
         .toList();
   }
 
   /** Without the first rates that only short nights have given. */
-  private MuteOnLine settled(MuteOnLine all) {
+  private MuteOnLine settled(IssueRow issue) {
+    MuteOnLine all = fromNights(issue);
     if (all.hadIssue() || all.rates().isEmpty() || stored.contains(all)) {
       return all;
     }
     List<MutedFailure> earlier =
         stored(all.issue(), all.mutedAt()).map(MuteOnLine::rates).orElse(List.of());
     return new MuteOnLine(
-        all.issue(), all.mutedAt(), false, MuteRates.settled(all.rates(), earlier, nights));
+        all.issue(),
+        all.mutedAt(),
+        false,
+        MuteRates.settled(ownRates(issue), all.rates(), earlier, nights));
   }
 
   private Optional<MuteOnLine> stored(String issue, long mutedAt) {

@@ -212,6 +212,22 @@ class RegressionsTest {
         .containsExactly(0, 0, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "3, true", "3, false"})
+  void norDoesOneDuringWhichTheMuteIsSet(int earlier, boolean isFinished) throws Exception {
+    nights(earlier, 40, 2);
+    played.add("short", 2, "xy", Map.of(way(0), 2));
+    played.batches.declare(played.now(), "short", MAIN, 40);
+    played.gate("short", MAIN);
+    mute(0);
+    mute(0);
+    assertThat(played.gate("short", MAIN)).isEqualTo(3);
+
+    assertThat(isFinished ? played.add("short", 38, "nn").gate("short", MAIN) : gate(MAIN, 40, 2))
+        .isZero();
+    assertThat(gate(MAIN, 40, 40)).isOne();
+  }
+
   @Test
   void aLineThatGetsAMutedIssueIsHeldToItsFirstRate() throws Exception {
     gate(PULL, 2, 2);

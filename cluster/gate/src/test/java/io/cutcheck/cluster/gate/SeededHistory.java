@@ -36,6 +36,9 @@ final class SeededHistory {
   /** By issue and line. */
   private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new TreeMap<>();
 
+  /** By issue, line and fingerprint: the index of the short night that gave a mute its rate. */
+  private final Map<List<Object>, Integer> shortNights = new HashMap<>();
+
   /** By the issue that was merged. */
   private final Map<String, Set<Fingerprint>> merges = new HashMap<>();
 
@@ -72,6 +75,8 @@ final class SeededHistory {
                                 .findFirst()
                                 .filter(first -> first.share() < rate.share())
                                 .orElse(rate));
+                  } else {
+                    its.replaceAll((print, rate) -> held(it.getKey(), line, print, rate));
                   }
                   return Map.copyOf(its);
                 })
@@ -119,12 +124,47 @@ final class SeededHistory {
             : general);
     found.values().removeIf(Map::isEmpty);
     var higher = BinaryOperator.maxBy(Comparator.comparingDouble(ModelRate::share));
+    String id = issueOf(print);
     found.forEach(
         (line, its) ->
             its.replaceAll(
-                (it, rate) ->
-                    higher.apply(rates.getOrDefault(line, its).getOrDefault(it, rate), rate)));
+                (it, rate) -> {
+                  ModelRate old = rates.getOrDefault(line, Map.of()).get(it);
+                  ModelRate now = old == null ? rate : higher.apply(held(id, line, it, old), rate);
+                  if (!now.equals(old)) {
+                    shortNights.put(List.of(id, line, it), lastIfShort(line, it));
+                  }
+                  return now;
+                }));
     rates.putAll(found);
+  }
+
+  private List<Sent> sentTo(String line) {
+    return lines.getOrDefault(line, List.of()).stream().map(it -> it.night.batch()).toList();
+  }
+
+  private Integer lastIfShort(String line, Fingerprint print) {
+    List<Sent> sent = sentTo(line);
+    int last =
+        sent.stream().map(it -> it.rate(Set.of(print)).failed() > 0).toList().lastIndexOf(true);
+    return last < 0 || sent.get(last).whole() ? null : last;
+  }
+
+  /** A short night's rate falls to the lowest up to the first whole night with the failure. */
+  private ModelRate held(String issue, String line, Fingerprint print, ModelRate muted) {
+    List<Sent> sent = sentTo(line);
+    Integer from = shortNights.get(List.of(issue, line, print));
+    ModelRate lowest = muted;
+    for (Sent night : sent.subList(from == null ? sent.size() : from, sent.size())) {
+      ModelRate rate = night.rate(Set.of(print));
+      if (rate.failed() > 0) {
+        lowest = rate.share() <= lowest.share() ? rate : lowest;
+        if (night.whole()) {
+          break;
+        }
+      }
+    }
+    return lowest;
   }
 
   void unmute(Fingerprint print) throws Exception {

@@ -35,6 +35,7 @@ public record IssueRow(
    *
    * @param line whose rate it is; null for the rate where no line has had the issue
    * @param guessed whether the line had yet to be asked this wording
+   * @param shortBatch the id of the batch that gave the rate, if that was short; else zero
    */
   public record MutedFailure(
       String question,
@@ -43,11 +44,12 @@ public record IssueRow(
       int failed,
       int runs,
       String line,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean guessed) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean guessed,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long shortBatch) {
     /** One whose rate was measured. */
     public MutedFailure(
         String question, String wording, String key, int failed, int runs, String line) {
-      this(question, wording, key, failed, runs, line, false);
+      this(question, wording, key, failed, runs, line, false, 0);
     }
   }
 
