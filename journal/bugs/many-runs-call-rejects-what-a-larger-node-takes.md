@@ -18,7 +18,7 @@ Both limits of the call ask too.
 
 ## Test
 
-`ManyRunsTest.aRunThatAnotherNodeTakesIsNotRejectedAsTooLarge`. The limit on the whole call has no test.
+`ManyRunsTest.aRunThatAnotherNodeTakesIsNotRejectedAsTooLarge`, for both limits.
 
 ## Cost
 

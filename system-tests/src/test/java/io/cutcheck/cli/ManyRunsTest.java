@@ -11,6 +11,8 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +68,9 @@ class ManyRunsTest {
         assertThat(refused.toString()).contains("send the run there");
         JsonNode taken = unequal.api(1).send("POST", "/v1/batches/b/runs", body).is(200).json();
         assertThat(statuses(taken.path("runs"))).containsExactly(201);
+
+        assertThat(answerToCallOf(20L << 20, unequal.api(0).node())).contains(" 503 ");
+        assertThat(answerToCallOf(1L << 50, unequal.api(0).node())).contains(" 413 ");
       }
     }
   }
@@ -329,6 +334,18 @@ class ManyRunsTest {
   }
 
   /** Its logs have its path, so that they can be found on the disks. */
+  /** The status line of the answer to a call that only announces its length. */
+  private static String answerToCallOf(long bytes, URI node) throws IOException {
+    String call =
+        "POST /v1/batches/long/runs HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+            .formatted(bytes);
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write(call.getBytes(ISO_8859_1));
+      return new String(socket.getInputStream().readNBytes("HTTP/1.1 200 ".length()), ISO_8859_1);
+    }
+  }
+
   private static Path run(Path night, String name, boolean fails) throws IOException {
     Path run = Files.createDirectories(night.resolve(name));
     Files.writeString(

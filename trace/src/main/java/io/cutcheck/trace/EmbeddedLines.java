@@ -329,8 +329,7 @@ final class EmbeddedLines {
 
     /** Of the values, since an envelope keeps neither their spelling nor their order. */
     private static long hashOf(JsonNode event, boolean untimed) {
-      Map<String, JsonNode> values = new TreeMap<>();
-      event.forEachEntry(values::put);
+      Map<String, String> values = sortedValues(event);
       if (untimed) {
         values.remove("ts");
       }
@@ -338,6 +337,19 @@ final class EmbeddedLines {
       var crc = new CRC32C();
       crc.update(dense);
       return (event.has("end") ? -1 : 1) * (crc.getValue() + ((long) dense.length << Integer.SIZE));
+    }
+
+    private static Map<String, String> sortedValues(JsonNode object) {
+      Map<String, String> values = new TreeMap<>();
+      object.forEachEntry((key, value) -> values.put(key, sortedText(value)));
+      return values;
+    }
+
+    private static String sortedText(JsonNode value) {
+      if (value.isArray()) {
+        return value.valueStream().map(Splitter::sortedText).toList().toString();
+      }
+      return value.isObject() ? sortedValues(value).toString() : value.toString();
     }
   }
 }

@@ -279,6 +279,18 @@ class StrayLogsTest {
     assertStray(true, Map.of("a.jsonl", log, "b.out", output));
   }
 
+  @Test
+  void anEchoMayOrderKeysButNoListDifferently() throws Exception {
+    String written = "[{\"b\":1,\"a\":2},3]";
+    String log = TEXT.replace("{\"set\"", "{\"meta\":{\"v\":" + written + "},\"set\"");
+    String output = log.replaceAll(".+", "{\"event\":$0,\"level\":\"info\"}");
+    for (String echo : List.of("[{'a':2,'b':1},3]", "[{'a':1,'b':2},3]", "[3,{'b':1,'a':2}]")) {
+      assertStray(
+          !echo.startsWith("[{'a':2"),
+          Map.of("a.jsonl", log, "a.out", output.replace(written, echo.replace('\'', '"'))));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
