@@ -15,7 +15,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
 - A keeper of 3.0 knows no earlier attempts of a night, so in mid-upgrade one that is deleted and sent again may pass, as under 3.0.
 - Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
-- A link still fills a batch through a node of 3.0. One early message between two clients satisfies `*_clients_are_ordered`.
+- A link still fills a batch through a node of 3.0.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
 **Others**

@@ -33,7 +33,7 @@ public record ServerAddress(String host, int port) {
     try {
       InetAddress address = InetAddress.getByName(host);
       return bound.isAnyLocalAddress()
-          ? NetworkInterface.getByInetAddress(address) != null
+          ? address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null
           : address.equals(bound);
     } catch (IOException e) {
       return false; // Another machine, whose name is not known yet.
