@@ -333,7 +333,6 @@ class ManyRunsTest {
         cluster.servers());
   }
 
-  /** Its logs have its path, so that they can be found on the disks. */
   /** The status line of the answer to a call that only announces its length. */
   private static String answerToCallOf(long bytes, URI node) throws IOException {
     String call =
@@ -346,6 +345,7 @@ class ManyRunsTest {
     }
   }
 
+  /** Its logs have its path, so that they can be found on the disks. */
   private static Path run(Path night, String name, boolean fails) throws IOException {
     Path run = Files.createDirectories(night.resolve(name));
     Files.writeString(
