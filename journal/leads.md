@@ -16,10 +16,14 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A keeper of 3.0 knows no earlier attempts of a night, so in mid-upgrade one that is deleted and sent again may pass, as under 3.0.
 - Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
 - A link still fills a batch through a node of 3.0.
+- Deleting a `RUN+twice` twin may clear a warning that only the twin had. A mute that a node of 3.0 sets during a short night keeps that night's rate.
 - A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
 **Others**
 
+- `HeapBrake` can strike another worker, and `UploadValidator.parse` might then reject a sound run as `too_large`. `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
+- `Peers.awaitsAServer` counts departed nodes that are no keepers. `Drains.keepersAmong` would let a keeper go that is up as an ordinary node.
+- Once, `--accept ''` found no batch in doubt, five seconds after one had been.
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
 - An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.

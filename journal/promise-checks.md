@@ -707,3 +707,24 @@ Both rules of seed 130105 were the audit's mistakes. Eleven readings had a head 
 One run of 16,304 seemed to lack a copy. The only look at the disks took 277 s, and its pack was written again 12 s into it. Afterwards each of the new packs that name it was on three disks.
 
 An independent tester's five records, with 38,000 entries and 76 faults, broke no rule. With that tester's own scripts, 73 promises were kept, 6 broken and 54 untried.
+
+## The last checks of 3.1
+
+All ran at full pace, each audit on eight or more cores. None ran on the released commit: the column names the program's.
+
+| commit | check | result |
+| --- | --- | --- |
+| `f24d5a50` | `run --deck all --recovery --zones 3 --nodes 6 --expiry --seed 510101`, with the attacks | **47 of 48**, with 532,148 calls and 70 faults. No job was lost this time. `copies_are_on_disk` broke, below, which ended the recovery deck before `zookeeper_server_destroyed` and `damaged_uploads` |
+| `be617052` | `run --ceph --deck all --no-attacks --seed 610101` | 36 of 36, with 49,702 calls and 54 faults |
+| `be617052` | `upgrade --teams --seed 610102 --older` 3.0 | 41 of 41, with 90,417 calls |
+| `f24d5a50` | an independent record, seed 880101 | no rule broken, in 8,325 entries |
+| `f24d5a50` | the same with 30 more rules, seed 880102 | 109 promises kept, 23 untried, and **P116 broken**, below. Most of the new rules try one clause, without load |
+| `f24d5a50` | 80 reproductions: restores, recovery, imports, the checker and outside systems | 77 kept, one left to its test, and **two shown**: [blank nodes](bugs/blank-nodes-found-a-second-cluster.md) and [a reboot](bugs/reboot-beside-a-lost-keeper-stops-cluster.md) |
+| `f24d5a50` | the README's two commands, from a fresh clone and an empty Maven cache | both exit with 0 |
+| `be617052` | a first start on a bucket that answers each put after 4.5 s | ready in 6 s, as is `f24d5a50`. No upload was tried. A tester's own trial had had no result after 100 s |
+
+**After the second rebuild of seed 510101, at least 50 of 34,307 runs were not found on three disks** within 128 s. Those looked at had been acknowledged about 200 s before the count began. The closing reads found no run missing.
+A look at the disks is not atomic, and in seed 130105 a pack that was written again meanwhile deceived it. Whether that happened here was not established, and the expiry has since emptied the disks.
+
+**In seed 880102, 64 deleted runs were still on three disks after 116 s**, and 97 s after the last fault, which was a full disk. Three nodes had set a pack aside as unknown to the catalog.
+If that was a pack which a failed rewrite left, it keeps such bytes for `--retention`. It was not repeated.
