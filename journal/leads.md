@@ -21,6 +21,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Others**
 
+- The recipe `duplicates_were_tried` has no simulator. Six Raft recipes and the three for isolation are judged only as groups.
 - `HeapBrake` can strike another worker, and `UploadValidator.parse` might then reject a sound run as `too_large`. `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
 - `Peers.awaitsAServer` counts departed nodes that are no keepers. `Drains.keepersAmong` would let a keeper go that is up as an ordinary node.
 - Once, `--accept ''` found no batch in doubt, five seconds after one had been.

@@ -333,10 +333,10 @@ class ManyRunsTest {
         cluster.servers());
   }
 
-  /** The status line of the answer to a call that only announces its length. */
+  /** The status line of the answer to a call of which only the first byte is sent. */
   private static String answerToCallOf(long bytes, URI node) throws IOException {
     String call =
-        "POST /v1/batches/long/runs HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+        "POST /v1/batches/long/runs HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\nx"
             .formatted(bytes);
     try (var socket = new Socket(node.getHost(), node.getPort())) {
       socket.setSoTimeout(60_000);
