@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>3.1</version>
+    <version>4.0</version>
   </parent>
   <artifactId>cutcheck-junit</artifactId>
   <description>Asserts cutcheck queries in JUnit 5 tests. Java 11 or later.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>3.1</version>
+    <version>4.0</version>
   </parent>
   <artifactId>cutcheck-view</artifactId>
 
