@@ -1,18 +1,21 @@
 package io.cutcheck.cluster.common;
 
 /**
- * The formats of the catalog. Each member announces the newest level that it reads, and reads all
- * before it. Nothing of a level is written until every member has announced it.
+ * The formats of the catalog. Each member announces the newest level that it reads. A later version
+ * can roll by writing nothing of its level until every member has announced it.
  */
 public final class FormatLevel {
-  /** That of 3.0, with which every cluster is founded. */
+  /** That of 3.0. */
   public static final int FIRST = 1;
 
-  /** That of 3.1, which has rows and fields that 3.0 would ignore or drop. */
+  /** That of 3.1. */
   public static final int SECOND = 2;
 
+  /** That of 4.0. Rows of a lower level are converted before they are served. */
+  public static final int OLDEST_SERVED = 3;
+
   /** The newest that this program reads. */
-  public static final int NEWEST = 2;
+  public static final int NEWEST = 3;
 
   private FormatLevel() {}
 }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,6 +90,18 @@ final class DraftRows implements AutoCloseable, Origin.Target {
               return tx.changes();
             });
     add(changes);
+  }
+
+  void upgrade(FormatUpgrade upgrade) throws IOException, InterruptedException {
+    while (read(FormatUpgrade::isDue)) {
+      add(
+          view(
+              view -> {
+                var tx = new Transaction(view.rows(), at().position());
+                upgrade.step(tx);
+                return tx.changes();
+              }));
+    }
   }
 
   private void add(List<Row> changes) throws IOException, InterruptedException {

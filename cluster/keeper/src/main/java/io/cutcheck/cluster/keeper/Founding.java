@@ -131,7 +131,7 @@ final class Founding {
           () -> show.accept(NotServing.forNow("the catalog's first rows are being written"));
       rows.beforeFirstUse(hold);
       if (context.origin().fill(rows)) {
-        base = Optional.of(rows.storeIn(context.archive(), FormatLevel.FIRST));
+        base = Optional.of(rows.storeIn(context.archive(), FormatLevel.OLDEST_SERVED));
         session.prove();
         context.origin().stored();
       } else if (context.archive() instanceof BucketArchive bucket && bucket.hasRuns()) {
@@ -143,7 +143,7 @@ final class Founding {
       inbox.requireNoEvidence();
       List<Row> changes = rows.read(all -> firstChanges(all).changes());
       byte[] payload = BlockPayloads.of(changes).getFirst();
-      chain.choose(context.archive().found(cluster, base, FormatLevel.FIRST, payload));
+      chain.choose(context.archive().found(cluster, base, FormatLevel.OLDEST_SERVED, payload));
       rows.install();
       return true;
     }

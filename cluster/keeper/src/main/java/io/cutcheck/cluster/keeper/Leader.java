@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.RequestQueue.Pending;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
@@ -90,7 +91,13 @@ final class Leader implements KeeperRole {
   /** Returns when it steps down. */
   void run() throws IOException, InterruptedException {
     var chain = new ChainWriter(context, session);
-    var start = new LeaderStart(context, chain, continuity, shared);
+    var start =
+        new LeaderStart(
+            context,
+            chain,
+            continuity,
+            shared,
+            () -> show(NotServing.forNow(Unavailable.UPGRADING)));
     var blankMembers = new HashSet<Member>();
     long since = context.clock().nanoTime();
     while (!session.hasEnded()) {

@@ -7,7 +7,9 @@ import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.MissingBlocks;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.SessionLength;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Takes a new leader from the head that it finds to an {@code Open} block of its own. */
 final class LeaderStart {
@@ -22,10 +25,17 @@ final class LeaderStart {
   private final ChainWriter chain;
   private final Continuity continuity;
   private final SharedBucket shared;
+  private final Runnable showUpgrading;
   private final long sinceNanos;
   private boolean headIsNewest;
 
-  LeaderStart(LogContext context, ChainWriter chain, Continuity continuity, SharedBucket shared) {
+  LeaderStart(
+      LogContext context,
+      ChainWriter chain,
+      Continuity continuity,
+      SharedBucket shared,
+      Runnable showUpgrading) {
+    this.showUpgrading = showUpgrading;
     this.context = context;
     this.chain = chain;
     this.continuity = continuity;
@@ -89,7 +99,7 @@ final class LeaderStart {
       requireAllSightings();
     }
     headIsNewest = true;
-    open(head);
+    open();
   }
 
   /**
@@ -123,19 +133,30 @@ final class LeaderStart {
     }
   }
 
-  private void open(LogBlock head) throws IOException, InterruptedException {
+  /** Rows of an older version are converted here, from the term's first block on. */
+  private void open() throws IOException, InterruptedException {
+    append(tx -> HistoryTable.open(tx, context.tasks().random().nextLong()));
+    while (context.replica().read(view -> FormatUpgrade.isDue(view.rows()))) {
+      showUpgrading.run();
+      append(_ -> {});
+    }
+  }
+
+  private void append(Consumer<Transaction> work) throws IOException, InterruptedException {
+    LogBlock head = chain.head().block();
     List<Row> changes =
         context
             .replica()
             .read(
                 view -> {
                   var tx = new Transaction(view.rows(), head.position() + 1);
-                  HistoryTable.open(tx, context.tasks().random().nextLong());
+                  work.accept(tx);
+                  context.upgrade().step(tx);
                   return tx.changes();
                 });
     chain.append(
         changes,
-        head.level(),
+        Math.max(head.level(), FormatLevel.OLDEST_SERVED),
         Optional.empty(),
         (_, why) -> {
           throw why;

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.LogArchive;
+import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.FanOut;
@@ -32,6 +33,10 @@ record LogContext(
     int level) {
   Clock clock() {
     return tasks.clock();
+  }
+
+  FormatUpgrade upgrade() {
+    return new FormatUpgrade(origin.conversions());
   }
 
   String self() {

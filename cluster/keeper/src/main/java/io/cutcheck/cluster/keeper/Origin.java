@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,4 +43,9 @@ public interface Origin {
 
   /** The rows are in the archive, and block 1 comes next. */
   void stored() throws IOException, InterruptedException;
+
+  /** What rows of an older format level need before they are served. */
+  default List<RowConversion> conversions() {
+    return List.of();
+  }
 }

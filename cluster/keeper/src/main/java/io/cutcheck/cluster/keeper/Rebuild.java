@@ -240,6 +240,7 @@ final class Rebuild {
     rows.moveTo(end.jumpTo(end.position() + 1));
     rows.write(tx -> HistoryTable.open(tx, context.tasks().random().nextLong()));
     rows.moveTo(source.farBeyond(end));
+    rows.upgrade(context.upgrade()); // What follows changes them, by this version's rules.
   }
 
   private RebuildResult force(DraftRows rows, RebuildSource source, String what)
@@ -251,13 +252,11 @@ final class Rebuild {
           "nothing was rebuilt: that catalog keeps its files on %s, and these nodes on %s. Correct their --store"
               .formatted(recorded, source.location()));
     }
-    requireNoOlderMember(rows.read(HistoryTable::level));
     Call call =
         Call.at(rows.at().position() - 1).by("rebuild", Prefixes.ANY, context.clock().now());
     var removed = new ArrayList<String>();
     rows.write(
         tx -> {
-          HistoryTable.raiseLevel(tx, context.level());
           Doubt.raise(tx);
           removed.addAll(RestoredAccess.removeAll(tx, call));
           takeOver(tx, source, rows.at().cluster());
@@ -268,20 +267,6 @@ final class Rebuild {
             : " These may have been revoked, so they were removed; make again those that you need: %s."
                 .formatted(String.join(", ", removed));
     return begin(rows, source, HistoryTable::force, what + "." + IN_DOUBT + access);
-  }
-
-  /** An older leader would let runs expire despite the doubt, so force ends an upgrade. */
-  private void requireNoOlderMember(int level) throws RebuildRefused {
-    List<String> older =
-        context.peers().all().stream()
-            .filter(node -> node.formatLevel() >= level && node.formatLevel() < context.level())
-            .map(Member::id)
-            .toList();
-    if (!older.isEmpty()) {
-      throw new RebuildRefused(
-          "nothing was rebuilt, because %s run an older version, which could not keep the restored runs safe. Upgrade or stop them, and repeat this"
-              .formatted(older));
-    }
   }
 
   /** The members, their disks and their bucket are this cluster's from now on. */

@@ -130,15 +130,15 @@ class LeaderDutiesTest {
         cluster -> {
           SimulatedLog log = founded(cluster, 4, Home.DISKS);
           for (String node : log.nodes) {
-            assertThat(log.read("n0", STATE).level()).isEqualTo(1);
-            restartAt(log, node, 2);
+            assertThat(log.read("n0", STATE).level()).isEqualTo(3);
+            restartAt(log, node, 4);
             log.awaitWhole();
           }
-          assertThat(log.read("n0", STATE).level()).isEqualTo(2);
+          assertThat(log.read("n0", STATE).level()).isEqualTo(4);
           for (String node : List.of("n3", "n2")) {
-            restartAt(log, node, 1);
+            restartAt(log, node, 3);
             cluster.clock().sleep(Duration.ofSeconds(15));
-            assertThat(log.service(node).whyNotReady()).get().asString().contains("format level 2");
+            assertThat(log.service(node).whyNotReady()).get().asString().contains("format level 4");
             assertThat(log.read("n0", STATE).members()).doesNotContain(node);
           }
         });
@@ -151,12 +151,12 @@ class LeaderDutiesTest {
         cluster -> {
           SimulatedLog log = founded(cluster, 4, Home.DISKS);
           for (String node : List.of("n0", "n1", "n2")) {
-            restartAt(log, node, 2);
+            restartAt(log, node, 4);
             log.awaitWhole();
           }
           log.kill("n3");
           cluster.clock().sleep(Duration.ofMinutes(1));
-          assertThat(log.read("n0", STATE).level()).isEqualTo(1);
+          assertThat(log.read("n0", STATE).level()).isEqualTo(3);
           log.start("n3");
           log.awaitWhole();
           assertThat(log.read("n3", STATE).members()).contains("n3");
@@ -167,7 +167,7 @@ class LeaderDutiesTest {
             log.execute("n0", new Tick(60_000));
           }
           cluster.clock().sleep(Duration.ofSeconds(10));
-          assertThat(log.read("n0", STATE).level()).isEqualTo(2);
+          assertThat(log.read("n0", STATE).level()).isEqualTo(4);
         });
   }
 

@@ -10,7 +10,6 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.team.TokenRow;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
@@ -941,32 +940,6 @@ class RebuildTest {
 
           assertThat(second).isGreaterThan(first + (1L << 30));
           assertThat(restoreAfterLoss(log, backup)).isGreaterThan(second + 10_000);
-        });
-  }
-
-  @Test
-  void noOlderNodeCanLeadACatalogThatIsInDoubt() {
-    play(
-        3,
-        Home.DISKS,
-        log -> {
-          Optional<Path> backup = backup(log);
-          blank(log, log.nodes);
-          for (String node : List.of("n0", "n1")) {
-            log.levels.put(node, FormatLevel.SECOND);
-            log.start(node);
-          }
-          log.cluster.clock().sleep(Duration.ofSeconds(30));
-          log.start("n2");
-          log.cluster.clock().sleep(Duration.ofSeconds(5));
-
-          assertThatThrownBy(() -> log.rebuild("n0", true, backup))
-              .isInstanceOf(RebuildRefused.class)
-              .hasMessageContaining("[n2] run an older version");
-          log.kill("n2");
-          log.cluster.clock().sleep(Duration.ofSeconds(30));
-          log.rebuild("n0", true, backup);
-          assertThat(log.read("n0", new Ledger.GetState()).level()).isEqualTo(FormatLevel.SECOND);
         });
   }
 

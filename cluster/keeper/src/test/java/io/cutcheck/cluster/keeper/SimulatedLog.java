@@ -129,7 +129,7 @@ final class SimulatedLog {
   }
 
   void start(String id) throws IOException, InterruptedException {
-    int level = levels.getOrDefault(id, FormatLevel.FIRST);
+    int level = levels.getOrDefault(id, FormatLevel.OLDEST_SERVED);
     boolean runsZooKeeper = !bySeats && keepers().contains(id);
     SimulatedNode node =
         cluster.start(

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.DamagedRows;
+import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
@@ -150,6 +151,11 @@ public final class Migration implements Origin {
           return null;
         });
     CrashPoint.UPGRADE_MARKED.reach();
+  }
+
+  @Override
+  public List<RowConversion> conversions() {
+    return Conversions.ALL;
   }
 
   private <T> T step(Step<T> step) throws IOException, InterruptedException {
