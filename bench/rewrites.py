@@ -69,7 +69,7 @@ class Loops:
     @staticmethod
     def of(node: ast.AST) -> "Loops | None":
         match node:
-            case ast.Call(ast.Name(fold), [ast.GeneratorExp(body, loops)]) if fold in FOLDS:
+            case ast.Call(ast.Name(fold), [ast.GeneratorExp(body, loops)], [] | [ast.keyword("default", ast.Constant(0))]) if fold in FOLDS:
                 return Loops(fold, text(body), [(bare(it.target).strip("()"), bare(it.iter)) for it in loops],
                              [part for it in loops for test in it.ifs for part in conjuncts(test)])
         return None
@@ -82,7 +82,8 @@ class Loops:
             ready = [test for test in waiting if not names(test) & it.bound(place + 1)]
             waiting = [test for test in waiting if test not in ready]
             words.append(f"for {target} in {domain}" + (f" if {both(ready)}" if ready else ""))
-        return f"{it.fold}({it.body} {' '.join(words)})"
+        generator = f"({it.body} {' '.join(words)})"
+        return f"min({generator}, default=0)" if it.fold == "min" else it.fold + generator
 
     def bound(self, first: int = 0) -> set[str]:
         return {name for target, _ in self.clauses[first:] for name in names(target)}

@@ -29,6 +29,8 @@ final class AtomParser {
   private final ReferenceParser references;
   private final DomainParser domains;
   private final TabularParser tabular;
+  private final Set<Span> timed = new HashSet<>();
+  private Span minWithoutDefault;
 
   AtomParser(TokenCursor tokens, OperatorParser operators, ReferenceParser references) {
     this.tokens = tokens;
@@ -40,6 +42,11 @@ final class AtomParser {
 
   TabularParser tabular() {
     return tabular;
+  }
+
+  /** Those of all that has been parsed. */
+  QueryMarks marks() {
+    return new QueryMarks(Set.copyOf(timed), Optional.ofNullable(minWithoutDefault));
   }
 
   Expr atom() {
@@ -85,12 +92,18 @@ final class AtomParser {
     }
     tokens.next();
     if (!references.isKey(token.text())) {
-      return new Expr.Ended(token.span());
+      return token.is(QueryMarks.TIMED) ? timed(token) : new Expr.Ended(token.span());
     }
     if (tokens.peek().is(".")) {
       throw token.error("a key has no variables; look it up, as in p.txn[" + token.text() + "]");
     }
     return new Expr.KeyName(token.text(), token.span());
+  }
+
+  /** It is false until the question's skew is known: see {@link Query#under}. */
+  private Expr timed(Token word) {
+    timed.add(word.span());
+    return new Expr.BooleanLiteral(false, word.span());
   }
 
   private Expr call() {
@@ -156,9 +169,18 @@ final class AtomParser {
       // It may be a list with a "for" in it.
       return new Expr.IntegerLiteral(1, tokens.since(start));
     }
+    if (hasDefault(tokens.position())) {
+      return extremeWithDefault(fold, function, start);
+    }
     int bracket = tokens.generatorAt(tokens.position());
     if (bracket != TokenCursor.NONE) {
-      return aggregate(fold, start, start + 1, bracket, operators::expression);
+      Expr.Aggregate aggregate = aggregate(fold, start, start + 1, bracket, operators::expression);
+      if (fold == Fold.MIN
+          && minWithoutDefault == null
+          && Lists.any(aggregate.clauses(), clause -> isOverThePast(clause.domain()))) {
+        minWithoutDefault = aggregate.span();
+      }
+      return aggregate;
     }
     List<Expr> operands = new ArrayList<>();
     if (fold == Fold.MIN || fold == Fold.MAX) {
@@ -173,6 +195,61 @@ final class AtomParser {
       throw function.error(name + "() needs a \"for\", as in " + name + "(p.x for p in procs)");
     }
     return new Expr.Extreme(fold == Fold.MAX, List.copyOf(operands), tokens.since(start));
+  }
+
+  private boolean hasDefault(int bracket) {
+    for (int at = bracket + 1; at < tokens.closerAt(bracket); at = tokens.closerAt(at) + 1) {
+      if (tokens.at(at).is("=")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isOverThePast(Domain domain) {
+    return domain instanceof Domain.StateHistory
+        || domain instanceof Domain.EventStates
+        || domain instanceof Domain.MessageSet it && it.stage() != Expr.MessageStage.IN_FLIGHT;
+  }
+
+  /** {@code min(G, default=X)} is read as {@code min(G) if G yields anything else X}. */
+  private Expr extremeWithDefault(Fold fold, Token function, int start) {
+    if (fold != Fold.MIN && fold != Fold.MAX) {
+      throw function.error("only min() and max() take default=");
+    }
+    boolean bare = tokens.forInside(tokens.position()) != TokenCursor.NONE;
+    tokens.expect("(");
+    int first = tokens.position();
+    if (!bare && tokens.acceptUnknown()) {
+      return defaultValue();
+    }
+    int bracket = tokens.generatorAt(first);
+    if (bare || bracket == TokenCursor.NONE) {
+      throw function.error(
+          "default= follows a generator in parentheses, as in %s((e.x for e in events), default=-1)"
+              .formatted(function.text()));
+    }
+    Expr.Aggregate generator = aggregate(fold, first, first, bracket, operators::expression);
+    Expr fallback = defaultValue();
+    Span whole = tokens.since(start);
+    var extreme = new Expr.Aggregate(fold, generator.body(), generator.clauses(), whole);
+    if (fallback instanceof Expr.IntegerLiteral literal && literal.value() == 0) {
+      return extreme;
+    }
+    Span span = generator.span();
+    var yields =
+        new Expr.Aggregate(
+            Fold.ANY, new Expr.BooleanLiteral(true, span), generator.clauses(), span);
+    return new Expr.Conditional(yields, extreme, fallback, whole);
+  }
+
+  private Expr defaultValue() {
+    tokens.expect(",");
+    tokens.expect("default");
+    tokens.expect("=");
+    Expr value = operators.expression();
+    tokens.closeCall();
+    return value;
   }
 
   /**

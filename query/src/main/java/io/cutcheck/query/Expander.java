@@ -33,6 +33,10 @@ final class Expander {
           .flatMap(List::stream)
           .collect(Collectors.toUnmodifiableSet());
 
+  /** The built-in names that a suite's own definitions and parameters hide. */
+  private static final List<String> HIDEABLE =
+      Lists.concat(TabularParser.NAMES, List.of(QueryMarks.TIMED));
+
   /** Brackets and uses together. The parser has a lower limit for the brackets alone. */
   private static final int MOST_NESTING = 3 * Queries.MAX_DEPTH;
 
@@ -79,7 +83,7 @@ final class Expander {
   /** The spellings of the names that the aggregates around the end of the text bind. */
   private final Set<String> spellings = new HashSet<>();
 
-  /** The names of tabular forms that no parameter or definition hides. */
+  /** Those of {@link #HIDEABLE} that no parameter or definition hides. */
   private List<String> visible;
 
   private int nesting;
@@ -89,7 +93,7 @@ final class Expander {
     this.definitions = definitions;
     this.deep = deep;
     this.visible =
-        TabularParser.NAMES.stream()
+        HIDEABLE.stream()
             .filter(
                 it ->
                     definitions == null
@@ -125,7 +129,7 @@ final class Expander {
    */
   static boolean mayExpandTo(String query, String expanded) {
     // The suite may have hidden any of these names, or left it its own meaning.
-    List<String> names = TabularParser.NAMES.stream().filter(query::contains).toList();
+    List<String> names = HIDEABLE.stream().filter(query::contains).toList();
     return IntStream.range(0, 1 << names.size())
         .anyMatch(
             subset ->
@@ -205,7 +209,9 @@ final class Expander {
       if (at > stretch.from) {
         writeGap(stretch, at);
       }
-      if (tokens.at(at).kind() == Kind.NAME && (at == 0 || !tokens.at(at - 1).is("."))) {
+      if (tokens.at(at).kind() == Kind.NAME
+          && (at == 0 || !tokens.at(at - 1).is("."))
+          && !tokens.at(at + 1).is("=")) {
         at = writeName(stretch, at);
       } else if (tokens.closerAt(at) > at) {
         writeBracket(stretch.part(at, stretch.after(at), stretch.scope));
@@ -225,7 +231,7 @@ final class Expander {
     Place use = stretch.place(at, at);
     if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
         || bound == null && BUILT_IN.contains(name)
-        || called && visible.contains(name) && (bound == null || bound.argument == null)
+        || isVisible(name, called, bound)
         || bound != null && bound.argument == null && isNeverHiddenDomain(stretch.tokens, at)) {
       append(name, use);
     } else if (bound != null && bound.argument == null) {
@@ -249,6 +255,14 @@ final class Expander {
       throw error(stretch, at, unknown(name, called));
     }
     return at + 1;
+  }
+
+  /** A bound name hides the value {@code timed}, but no function. An argument hides both. */
+  private boolean isVisible(String name, boolean called, Scope bound) {
+    return visible.contains(name)
+        && (name.equals(QueryMarks.TIMED)
+            ? !called && bound == null
+            : called && (bound == null || bound.argument == null));
   }
 
   /** As in 1.0, "for procs in procs for q in procs" ranges over the processes twice. */
@@ -392,10 +406,14 @@ final class Expander {
 
   private String spell(String name) {
     String spelling = name;
-    for (int suffix = 2; BUILT_IN.contains(spelling) || !spellings.add(spelling); suffix++) {
+    for (int suffix = 2; isReserved(spelling) || !spellings.add(spelling); suffix++) {
       spelling = name + "_" + suffix;
     }
     return spelling;
+  }
+
+  private boolean isReserved(String name) {
+    return BUILT_IN.contains(name) || name.equals(QueryMarks.TIMED) && visible.contains(name);
   }
 
   private void writeAfterGap(Stretch stretch) {

@@ -45,7 +45,7 @@ final class Lexer {
     Lexer lexer = new Lexer(text);
     List<Token> tokens = new ArrayList<>();
     while (lexer.skipBlanks()) {
-      tokens.add(lexer.next());
+      tokens.add(lexer.atEqualsOfDefault(tokens) ? lexer.equalsSign() : lexer.next());
     }
     int end = tokens.isEmpty() ? 0 : tokens.getLast().span().end();
     tokens.add(new Token(Kind.END, "", new Span(end, end)));
@@ -78,6 +78,19 @@ final class Lexer {
       }
     }
     return false;
+  }
+
+  /** The language's only lone "=" follows the word {@code default}, which is no variable there. */
+  private boolean atEqualsOfDefault(List<Token> before) {
+    return text.startsWith("=", at)
+        && !text.startsWith("==", at)
+        && before.size() > 1
+        && before.getLast().is("default")
+        && !before.get(before.size() - 2).is(".");
+  }
+
+  private Token equalsSign() {
+    return take(Kind.SYMBOL, "=", at + 1);
   }
 
   private Token next() {

@@ -41,6 +41,10 @@ final class OperatorParser {
     return atoms.tabular();
   }
 
+  QueryMarks marks() {
+    return atoms.marks();
+  }
+
   ReferenceParser references() {
     return references;
   }

@@ -11,6 +11,9 @@ public final class Queries {
   /** The greatest height of a syntax tree, so that any code may walk one by recursion. */
   public static final int MAX_DEPTH = 200;
 
+  /** A {@code default=} doubles its generator's filters, and those may have one again. */
+  private static final int MOST_PARTS_A_TOKEN = 8;
+
   static final List<String> FIRST_WORDS = Stream.of(Modality.values()).map(Modality::word).toList();
   static final String TOO_DEEP = "the query nests more than " + MAX_DEPTH + " deep";
 
@@ -47,7 +50,7 @@ public final class Queries {
       if (tokens.peek().kind() != Token.Kind.END) {
         throw tokens.unexpected("an operator or the end of the query");
       }
-      requireShallow(predicate, 0);
+      requireSmall(predicate, 0, (long) MOST_PARTS_A_TOKEN * tokens.end());
       var contradictions = new SelfContradictions(predicate, expansion.source());
       return new Query(
           expansion.text(),
@@ -55,6 +58,7 @@ public final class Queries {
           predicate,
           expansion.source(),
           contradictions,
+          parser.marks(),
           new PreparedForms(expansion.text()));
     } catch (QueryError e) {
       throw expansion.source().locate(e);
@@ -89,13 +93,24 @@ public final class Queries {
     return FIRST_WORDS.stream().anyMatch(token::is);
   }
 
-  /** Each clause of an aggregate counts as a level, since it is a loop of its own. */
-  private static void requireShallow(Expr expr, int depth) {
+  /**
+   * Each clause of an aggregate counts as a level, since it is a loop of its own. Returns how many
+   * of the allowed parts are left.
+   */
+  private static long requireSmall(Expr expr, int depth, long parts) {
     int inside = depth + (expr instanceof Expr.Aggregate loops ? loops.clauses().size() : 1);
     if (inside > MAX_DEPTH) {
       throw tooDeep(expr.span());
+    } else if (parts == 0) {
+      throw new QueryError(
+          "default= is nested too deep in the filters of other generators that have one",
+          expr.span());
     }
-    expr.children().forEach(child -> requireShallow(child, inside));
+    long left = parts - 1;
+    for (Expr child : expr.children()) {
+      left = requireSmall(child, inside, left);
+    }
+    return left;
   }
 
   static QueryError tooDeep(Span span) {

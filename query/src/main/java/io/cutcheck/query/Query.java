@@ -18,6 +18,7 @@ public record Query(
     Expr predicate,
     SourceMap source,
     SelfContradictions contradictions,
+    QueryMarks marks,
     PreparedForms prepared) {
   private static final PreparedForms.Form<Boolean> IS_TABULAR = Expr::hasTabularForm;
 
@@ -43,9 +44,16 @@ public record Query(
     return predicate instanceof Tabular.ForEach || predicate instanceof Tabular.NotLinearizable;
   }
 
+  /** The query as it reads under a bound on the clocks, which {@code timed} depends on. */
+  public Query under(ClockSkew skew) {
+    return marks.timed().isEmpty()
+        ? this
+        : asking(modality, marks.withTimed(predicate, skew.isBounded()));
+  }
+
   /** Another question, made from this one's expressions. */
   public Query asking(Modality newModality, Expr newPredicate) {
-    return new Query(text, newModality, newPredicate, source, contradictions, prepared);
+    return new Query(text, newModality, newPredicate, source, contradictions, marks, prepared);
   }
 
   /** For a peak: whether its expression has this value at some consistent cut. */
@@ -76,7 +84,8 @@ public record Query(
             predicate,
             new Expr.IntegerLiteral(value, place),
             predicate.span().through(place));
-    return new Query(longer, Modality.POSSIBLY, comparison, source, contradictions, prepared);
+    return new Query(
+        longer, Modality.POSSIBLY, comparison, source, contradictions, marks, prepared);
   }
 
   @Override

@@ -42,6 +42,7 @@ public record Question(
   }
 
   public Question {
+    query = query.under(skew);
     unset = Map.copyOf(unset);
   }
 

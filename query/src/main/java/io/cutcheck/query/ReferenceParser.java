@@ -121,7 +121,9 @@ final class ReferenceParser {
           ? tokens.closer(ahead + 1) + 1
           : TokenCursor.NONE;
     }
-    boolean value = isKey(first.text()) || (first.is("ended") && !isBound("ended"));
+    boolean value =
+        isKey(first.text())
+            || (first.is("ended") || first.is(QueryMarks.TIMED)) && !isBound(first.text());
     return value ? TokenCursor.NONE : ahead + 1;
   }
 

@@ -204,7 +204,8 @@ public final class RandomHistoryQueries {
       clauses.append(random.chance(.35) ? " if " + truth(random.chance(.2) ? 1 : 0, reach) : "");
       suffix += "2";
     } while (reach.size() < MOST_NAMES && random.chance(.5));
-    return "(%s(%s%s))".formatted(fold, body.apply(reach), clauses);
+    return (fold.equals("min") ? "(%s((%s%s), default=0))" : "(%s(%s%s))")
+        .formatted(fold, body.apply(reach), clauses);
   }
 
   private Reach clause(Reach reach, String suffix, StringBuilder clauses) {

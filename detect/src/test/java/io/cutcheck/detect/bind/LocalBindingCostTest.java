@@ -33,7 +33,8 @@ class LocalBindingCostTest {
       strings = {
         "any(s.x > p.x + 19000 for s in history(p))",
         "all(ts(p) - ts(s) <= 500 for s in history(prev(p)) if s.x > 19900)",
-        "p.x < max(s.x for s in history(p)) - min(s.x for s in history(p) if seq(s) > 5)",
+        "p.x < max(s.x for s in history(p)) - min((s.x for s in history(p) if seq(s) > 5),"
+            + " default=0)",
         "count(p.txn[k] == \"done\" for k in p.txn) > p.x",
         "sum(p.log[i] for i in p.log) % 7 == 1",
         "any(p.log[i] > 100 and i > p.x for i in p.log)",

@@ -56,7 +56,8 @@ class JoinSolverTest {
             "possibly any(count(q.x == p.up for q in procs) == 2 for p in procs)",
             "possibly any(sum(q.up for q in procs if q.a and q.x == m.credits) == 3 for m in"
                 + " inflight)",
-            "possibly any(p.x - min(s.x for s in history(p) if s.a) + 1 > 3 for p in procs)",
+            "possibly any(p.x - min((s.x for s in history(p) if s.a), default=0) + 1 > 3 for p in"
+                + " procs)",
             "possibly any(2 - (p.x - max(q.x for q in procs if q.b)) < 0 for p in procs)",
             "possibly sum(count(q.x > p.x for q in procs) if p.a else 0 for p in procs) == 3",
             "possibly any(i != j and p.log[i] == p.log[j] for p in procs for i in p.log for j in"

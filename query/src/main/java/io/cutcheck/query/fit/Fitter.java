@@ -6,6 +6,7 @@ import io.cutcheck.query.Fit;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Span;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.SafePoint;
@@ -25,6 +26,11 @@ import java.util.function.UnaryOperator;
  * between threads.
  */
 public final class Fitter {
+  private static final String NEEDS_DEFAULT =
+      "over nothing this min would be 0, so that what never happened would look early; say what it"
+          + " is then, as in min((ts(e) for e in events if e.leader),"
+          + " default=1_000_000_000_000_000)";
+
   private final Trace trace;
   private final ColumnBounds columns;
   private LeastSkew leastSkew;
@@ -63,6 +69,9 @@ public final class Fitter {
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
       new TypeChecker(schema, query.text()).require(query.predicate(), type, null);
+      if (query.marks().minWithoutDefault().orElse(null) instanceof Span min) {
+        throw new QueryError(NEEDS_DEFAULT, min);
+      }
       MisnamedMaps.refuse(query, schema);
       OverflowCheck.requireExact(query.predicate(), schema, columns);
       if (skewFault(skew).orElse(null) instanceof String fault) {

@@ -125,9 +125,10 @@ class LargeBucketsTest {
         "any(p.x + sum(e.x - 20 for e in events if e.team == p.team) >= %d for p in procs)",
         "any(p.x + count(e.team == p.team for e in events) >= %d for p in procs)",
         "any(m.v + sum(n.v - 20 for n in received if n.key == m.key) >= %d for m in inflight)",
-        "any(m.v - min(n.v for n in sent if n.key == m.key and n != m) >= %d for m in inflight)",
+        "any(m.v - min((n.v for n in sent if n.key == m.key and n != m), default=0) >= %d for m in"
+            + " inflight)",
         "any(min(q.store[m.key] + 1 for q in procs if q.team < 2) + m.v >= %d for m in inflight)",
-        "any(p.x - min(s.x for s in history(p) if s.store[k] > 9) >= %d for p in procs"
+        "any(p.x - min((s.x for s in history(p) if s.store[k] > 9), default=0) >= %d for p in procs"
             + " for k in p.store)",
         "any(q.seen[k] + p.store[k] >= %d for p, q in pairs(procs) for k in p.store if k in"
             + " q.seen)",

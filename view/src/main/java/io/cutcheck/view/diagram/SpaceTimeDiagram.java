@@ -47,7 +47,7 @@ public final class SpaceTimeDiagram {
 
   /** The verdict must be the question's, on this trace. */
   public static SpaceTimeDiagram of(Trace trace, Question question, Verdict verdict) {
-    Query query = Queries.parse(verdict.expanded());
+    Query query = Queries.parse(verdict.expanded()).under(verdict.skew());
     Outcome outcome = verdict.outcome();
     if (outcome instanceof Outcome.Measured(String method, long value, Outcome.Witness witness)) {
       query = query.reaching(value);
