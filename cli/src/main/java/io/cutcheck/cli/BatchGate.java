@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterException;
 import io.cutcheck.cluster.client.GateClient;
 import io.cutcheck.cluster.client.GateClient.Reference;
+import io.cutcheck.view.digest.BatchState;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -32,7 +33,7 @@ final class BatchGate {
   GateAnswer judge(String suite, Reference reference, Integer size, boolean strict, ExitTally exit)
       throws IOException, InterruptedException {
     declare(reference, size);
-    var answer = new GateAnswer(client.judge(suite, reference));
+    var answer = new GateAnswer(client.judge(suite, reference, strict));
     if (size != null
         && answer.isWhole()
         && answer.digest().path("runs").asInt() < size
@@ -42,11 +43,11 @@ final class BatchGate {
     }
     exit.excuseFailures(print -> answer.excuse(print).isPresent());
     exit.add(answer.code());
-    exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
     answer.night().ifPresent(night -> nights.put(suite, night));
 
     answer.shortfall().ifPresent(this::say);
 
+    answer.remark().ifPresent(this::say);
     if (!answer.hasBaseline() && !answer.alarmingIssues().isEmpty()) {
       say("with no --line, --base or --since, nothing but a mute excuses a failure");
     }
@@ -102,11 +103,11 @@ final class BatchGate {
     var answer = new GateAnswer(client.read(suite, Reference.NONE));
     // Other shards may still come, unless it was stopped. To have checked nothing is no pass.
     boolean hasRuns = answer.digest().path("runs").asInt() > 0;
+    BatchState state = answer.stateWithoutGate();
     exit.add(
-        answer.isOnlyShort() && hasRuns && !answer.isStopped() && answer.hasReachedAll()
+        state == BatchState.SHORT && hasRuns && !answer.isStopped() && answer.hasReachedAll()
             ? ExitCode.OK
-            : answer.code());
-    exit.add(answer.digest().path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
+            : ExitCode.numbered(state.exit()));
     exit.add(strict && answer.isDoubted() ? ExitCode.INVALID : ExitCode.OK);
     answer.shortfall().ifPresent(this::say);
     if (hasRuns && exit.code() != listed && exit.code() != ExitCode.OK) {

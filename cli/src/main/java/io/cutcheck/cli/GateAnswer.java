@@ -2,6 +2,8 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.HashMap;
@@ -46,6 +48,17 @@ final class GateAnswer {
 
   ExitCode code() {
     return ExitCode.numbered(digest().at("/gate/exit").asInt(-1));
+  }
+
+  /** By the batch's counts alone, whatever its standing is: no failure is excused. */
+  BatchState stateWithoutGate() {
+    BatchDigest counts = HttpJson.MAPPER.convertValue(digest(), BatchDigest.class);
+    return BatchState.of(counts, counts.shortfall() != null, counts.failed() > 0);
+  }
+
+  /** What is to be said beside it, such as that its line has no night. */
+  Optional<String> remark() {
+    return Optional.of(digest().at("/gate/remark").asText()).filter(it -> !it.isEmpty());
   }
 
   /** Whether {@code --strict} fails on it. */

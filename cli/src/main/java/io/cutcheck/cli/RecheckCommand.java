@@ -69,7 +69,6 @@ final class RecheckCommand extends ClientCommand {
     answer
         .unreached()
         .forEach(it -> out.println(TextFormat.printable("  " + it + " held in no run")));
-    exitWith(answer.code());
-    exitWith(digest.path("failed").asInt() > 0 ? ExitCode.UNEXPECTED : ExitCode.OK);
+    exitWith(ExitCode.numbered(answer.stateWithoutGate().exit()));
   }
 }

@@ -17,6 +17,9 @@ public enum BatchState {
   RUNNING(3, "verdicts are still to come"),
   SHORT(3, "it is short of runs"),
   INCOMPLETE(3, "not every run is decided"),
+  OUTDATED(3, "it has changed since its gate, and must be gated again"),
+  UNANSWERED(3, "an earlier version gated it and kept no answer, so it must be gated again"),
+  DOUBTED(2, "--strict fails on a warning, or on a verdict that is confirmed only in part"),
   INVALID(2, "it has a rejected run, an invalid query or no run at all"),
   FAILED(1, "it has a failure that nothing excuses"),
   ERROR(4, "cutcheck itself failed on a question");
@@ -54,6 +57,16 @@ public enum BatchState {
       case INCOMPLETE, UNCHECKED -> INCOMPLETE;
       case WARNED -> WARNED;
     };
+  }
+
+  /** As {@code --strict} has it, if there is a doubt. */
+  public BatchState doubted() {
+    return compareTo(DOUBTED) < 0 ? DOUBTED : this;
+  }
+
+  /** Whether no gate has said this: it stands in for an answer that is missing. */
+  public boolean needsGate() {
+    return this == OUTDATED || this == UNANSWERED;
   }
 
   /** That of {@code --fail-on-new}. */

@@ -30,7 +30,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
             digest.running()));
     text.append(standing()).append(owner == null ? "" : leftOut());
     long unreached = digest.queries().stream().filter(BatchDigest.Row::unreached).count();
-    if (unreached > 0) {
+    if (unreached > 0 && !isExploratory()) {
       text.append(
           "\n**The batch fails**: of the queries that are expected to hold sometimes, %d never did.\n"
               .formatted(unreached));
@@ -48,7 +48,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
                           + (it.runs() < digest.runs() ? " (" + runs(it.runs()) + ")" : ""))
               .collect(joining(", ", "\nTags: ", ".\n")));
     }
-    if (!digest.issues().isEmpty()) {
+    if (!digest.issues().isEmpty() && !isExploratory()) {
       text.append(issues());
     }
     for (BatchDigest.Row row : digest.queries()) {
@@ -72,6 +72,10 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
       quiet.forEach(row -> text.append("- %s: %s\n".formatted(code(row.name()), counts(row))));
     }
     return text.append(costs()).toString();
+  }
+
+  private boolean isExploratory() {
+    return digest.gate() != null && digest.gate().source() == Judgement.Source.EXPLORATORY;
   }
 
   private boolean shows(BatchDigest.Row row) {
@@ -121,6 +125,12 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
     if (gate == null) {
       return lack;
     }
+    if (isExploratory()) {
+      return "%s\n%s\n".formatted(lack, gate.remark());
+    }
+    if (gate.state().needsGate()) {
+      return "%s\n**The batch does not pass**: %s.\n".formatted(lack, gate.message());
+    }
     String against =
         switch (gate.excusedBy()) {
           case "line" -> "On the line " + code(gate.line());
@@ -128,8 +138,13 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
           case "since" -> "Against the batch " + code(digest.since());
           case null, default -> "With no line or base";
         };
-    return "%s\n%s, the gate exits with %d: %s.\n"
-        .formatted(lack, against, gate.exit(), gate.message());
+    return "%s\n%s, the gate exits with %d: %s.%s\n"
+        .formatted(
+            lack,
+            against,
+            gate.exit(),
+            gate.message(),
+            gate.remark().isEmpty() ? "" : " " + gate.remark());
   }
 
   /** A run that has no verdicts may have failed any question. */

@@ -7,6 +7,7 @@ import java.util.Locale;
 /**
  * By how much a batch is short.
  *
+ * @param runs how many it has, the rejected ones included
  * @param expected the size that it has declared, or else that of its line's largest recent night
  * @param deleted whether the batch is gone, but for as many pinned runs as are expected
  * @param stopped whether its sender has given up on it, as {@code --max-failures} does

@@ -3,7 +3,7 @@ import { load, saved } from 'page/api.js';
 import { html, number, path, plural } from 'page/dom.js';
 import { badge, severity } from 'page/status.js';
 
-const KINDS = { excused: 'warned', short: 'incomplete' };
+const KINDS = { excused: 'warned', short: 'incomplete', outdated: 'incomplete', unanswered: 'incomplete', doubted: 'invalid' };
 
 /** Of a digest, or of a batch's results. */
 export const kindOfBatch = ({ gate }) => KINDS[gate.state] ?? gate.state;
@@ -18,6 +18,7 @@ export const loadResults = (batch, suites, signal) => Promise.all(suites.map((su
 
 const WORDS = {
   passed: 'passes', warned: 'passes, with warnings', excused: 'nothing new', running: 'unfinished', short: 'not whole',
+  outdated: 'changed: gate it again', unanswered: 'gate it again', doubted: 'fails --strict',
   incomplete: 'undecided', invalid: 'rejected or invalid', failed: 'fails', error: 'cutcheck failed',
 };
 

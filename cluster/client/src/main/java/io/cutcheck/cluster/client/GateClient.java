@@ -49,15 +49,15 @@ public record GateClient(ClusterClient cluster, String batch, String owner) {
     cluster.put(path(), body);
   }
 
-  /** What a reader is shown. Without a {@code since}, that is the gravest of the batch's gates. */
+  /** What a reader is shown. Without a {@code since}, that is the batch's standing. */
   public JsonNode read(String suite, Reference reference) throws IOException, InterruptedException {
     return onceGrouped(() -> cluster.get(path(suite) + "/gate" + query(reference)));
   }
 
-  /** What a gate says. The batch remembers it. */
-  public JsonNode judge(String suite, Reference reference)
+  /** What a gate says. That may become the batch's standing. */
+  public JsonNode judge(String suite, Reference reference, boolean strict)
       throws IOException, InterruptedException {
-    String gate = path(suite) + "/gate" + query(reference);
+    String gate = path(suite) + "/gate" + query(reference).add("strict", strict ? true : null);
     return onceGrouped(() -> cluster.put(gate, JsonNodeFactory.instance.objectNode()));
   }
 

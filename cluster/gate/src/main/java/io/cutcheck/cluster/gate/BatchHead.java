@@ -4,6 +4,9 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.gate.GateRow;
+import io.cutcheck.cluster.catalog.gate.GateTable;
+import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -17,9 +20,11 @@ import java.util.stream.Stream;
  * A batch without its members.
  *
  * @param versions those that it was asked: first what bare names stand for, and the oldest first
+ * @param exploratory the {@link ExploratorySuites} among them
  * @param shortfall null unless it is short, of its declared size or for any of those suites
  */
-public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfall) {
+public record BatchHead(
+    BatchRow row, List<Version> versions, List<Version> exploratory, Shortfall shortfall) {
   /** A version of a suite, by its name in rows and by its name for clients. */
   public record Version(String exact, String shown) {
     /** It goes by its bare name only if that stands for no other version in this batch. */
@@ -55,9 +60,7 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
               .flatMap(name -> SuiteTable.resolve(rows, name))
               .map(found -> Version.of(rows, row, found.version()));
       return new Found(
-          of(rows, row),
-          version.orElse(null),
-          shortfall(rows, row, version.stream().map(Version::suite)).orElse(null));
+          of(rows, row), version.orElse(null), shortfall(rows, row, version.stream()).orElse(null));
     }
   }
 
@@ -74,22 +77,32 @@ public record BatchHead(BatchRow row, List<Version> versions, Shortfall shortfal
                     exact -> SuiteTable.resolve(rows, exact).map(SuiteRow::id).orElse(0L)))
             .map(exact -> Version.of(rows, row, exact))
             .toList();
+    List<Version> exploratory = ExploratorySuites.among(rows, row.id(), versions);
     Optional<Shortfall> shortfall =
-        shortfall(rows, row, versions.stream().map(Version::suite).distinct());
-    return new BatchHead(row, versions, shortfall.orElse(null));
+        shortfall(rows, row, versions.stream().filter(it -> !exploratory.contains(it)));
+    return new BatchHead(row, versions, exploratory, shortfall.orElse(null));
   }
 
-  private static Optional<Shortfall> shortfall(Rows rows, BatchRow row, Stream<String> suites) {
+  private static Optional<Shortfall> shortfall(Rows rows, BatchRow row, Stream<Version> versions) {
     int runs = row.counts().stored() + row.counts().expired();
     Integer declared = row.declared().runs().value();
     String line = Baseline.of(row).nightsOf();
     if (declared != null || line == null) {
       return BatchSize.shortfall(row, runs, Stream.of());
     }
-    return suites
-        .map(suite -> BatchSize.usual(rows, suite, line, row.id()))
-        .flatMap(nights -> BatchSize.shortfall(row, runs, nights.stream()).stream())
-        .findFirst();
+    return versions.flatMap(it -> undeclaredShortfall(rows, row, runs, it).stream()).findFirst();
+  }
+
+  /** A line's nights may grow or shrink later, so a batch that was gated keeps what it was told. */
+  private static Optional<Shortfall> undeclaredShortfall(
+      Rows rows, BatchRow row, int runs, Version version) {
+    if (GateTable.answer(rows, row.id(), version.exact()).orElse(null) instanceof GateRow gate
+        && gate.runs() == runs) {
+      return BatchSize.asGated(row, gate);
+    }
+    List<Night> usual =
+        BatchSize.usual(rows, version.suite(), Baseline.of(row).nightsOf(), row.id());
+    return BatchSize.shortfall(row, runs, usual.stream());
   }
 
   /** Those of one bare name. */

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.gate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -11,7 +10,6 @@ import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
-import io.cutcheck.cluster.catalog.lookup.SuiteByName;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Prefixes;
@@ -27,9 +25,6 @@ import java.util.stream.Stream;
 
 /** The module's entry point: what batches have, what they declare, and their nights. */
 public final class BatchService {
-  private static final long FNV_OFFSET = 0xcbf29ce484222325L;
-  private static final long FNV_PRIME = 0x100000001b3L;
-
   /**
    * A batch at a glance. What it has not declared is null, and so is the shortfall of a whole one.
    *
@@ -52,7 +47,7 @@ public final class BatchService {
   /**
    * A batch with the names of its stored runs, and the warnings of their repeated uploads.
    *
-   * @param exploratory those of the suites that are no part of its standing
+   * @param exploratory those of the suites that a gate leaves out, unless it names them
    * @param kept those of the runs that pins have kept of a deleted batch, and that do not count
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -158,7 +153,7 @@ public final class BatchService {
         batch,
         head.row().created(),
         head.versions().stream().map(BatchHead.Version::shown).toList(),
-        exploratory(head),
+        head.exploratory().stream().map(BatchHead.Version::shown).toList(),
         names,
         names.stream().filter(rest.kept()::contains).toList(),
         rest.row().counts().expired(),
@@ -168,37 +163,6 @@ public final class BatchService {
         declared.base(),
         declared.runs().value(),
         head.shortfall());
-  }
-
-  /**
-   * What the page's "Ask the batch" has stored, unless it was gated or is all that the batch has.
-   */
-  private List<String> exploratory(BatchHead head) throws Unavailable, InterruptedException {
-    var found = new ArrayList<String>();
-    for (BatchHead.Version version : head.versions()) {
-      if (isFromThePage(version)
-          && catalog
-              .readRecent(new ReadRecords(version.suite(), null, head.row().id()))
-              .gates()
-              .isEmpty()) {
-        found.add(version.shown());
-      }
-    }
-    return found.size() < head.versions().size() ? found : List.of();
-  }
-
-  /** The page names a suite after the FNV-1a hash of its text, as nobody does by accident. */
-  private boolean isFromThePage(BatchHead.Version version) throws Unavailable {
-    String name = version.suite().substring(version.suite().lastIndexOf('.') + 1);
-    if (!name.startsWith("asked-")) {
-      return false;
-    }
-    long hash = FNV_OFFSET;
-    for (byte it :
-        catalog.readRecent(new SuiteByName(version.exact())).orElse("").getBytes(UTF_8)) {
-      hash = (hash ^ Byte.toUnsignedLong(it)) * FNV_PRIME;
-    }
-    return name.equals("asked-" + Long.toUnsignedString(hash, Character.MAX_RADIX));
   }
 
   /** It names so many runs for each query and status. */

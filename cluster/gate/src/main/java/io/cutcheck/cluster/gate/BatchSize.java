@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -44,9 +45,31 @@ final class BatchSize {
         .toList();
   }
 
-  /** One that was deleted or stopped is never whole. */
-  static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+  /** For one that declares no size, and has as many runs as that gate saw. */
+  static Optional<Shortfall> asGated(BatchRow batch, GateRow gate) {
+    return ended(batch, gate.runs())
+        .or(() -> shortOf(gate.runs() + batch.counts().rejected(), gate.expectedRuns(), false));
+  }
 
+  /**
+   * A rejected run keeps its batch from passing by itself, and is not also missing.
+   *
+   * @param runs how many it has, without the rejected ones
+   */
+  static Optional<Shortfall> shortfall(BatchRow batch, int runs, Stream<Night> latestFirst) {
+    Integer declared = batch.declared().runs().value();
+    return ended(batch, runs)
+        .or(() -> shortfall(runs + batch.counts().rejected(), declared, latestFirst));
+  }
+
+  /** Whether it has all its runs, and none of those is rejected. */
+  static boolean isWhole(BatchRow batch, int runs, Stream<Night> latestFirst) {
+    return ended(batch, runs).isEmpty()
+        && shortfall(runs, batch.declared().runs().value(), latestFirst).isEmpty();
+  }
+
+  /** One that was deleted or stopped is never whole. */
+  private static Optional<Shortfall> ended(BatchRow batch, int runs) {
     Integer declared = batch.declared().runs().value();
     if (batch.declared().stopped()) {
       int expected = declared == null ? runs : declared;
@@ -54,7 +77,13 @@ final class BatchSize {
     }
     return batch.deleted()
         ? Optional.of(new Shortfall(runs, batch.counts().kept(), false, true, false))
-        : shortfall(runs, declared, latestFirst);
+        : Optional.empty();
+  }
+
+  private static Optional<Shortfall> shortOf(int runs, int expected, boolean declared) {
+    return runs < expected
+        ? Optional.of(new Shortfall(runs, expected, declared, false, false))
+        : Optional.empty();
   }
 
   /**
@@ -63,9 +92,7 @@ final class BatchSize {
    */
   static Optional<Shortfall> shortfall(int runs, Integer declared, Stream<Night> latestFirst) {
     if (declared != null) {
-      return runs < declared
-          ? Optional.of(new Shortfall(runs, declared, true, false, false))
-          : Optional.empty();
+      return shortOf(runs, declared, true);
     }
     IntSummaryStatistics sizes =
         latestFirst
@@ -75,8 +102,6 @@ final class BatchSize {
             .summaryStatistics();
     int largest = Math.max(0, sizes.getMax());
     boolean isShort = sizes.getMin() == largest ? runs < largest : 10L * runs < 9L * largest;
-    return isShort
-        ? Optional.of(new Shortfall(runs, largest, false, false, false))
-        : Optional.empty();
+    return shortOf(runs, isShort ? largest : runs, false);
   }
 }

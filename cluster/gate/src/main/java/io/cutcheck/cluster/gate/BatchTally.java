@@ -35,6 +35,7 @@ final class BatchTally {
    * @param failures as if the batch were whole
    * @param doubted whether it has a warning, or a verdict that is confirmed only in part
    * @param mayLackRuns whether a forced rebuild may have lost some
+   * @param contentHash its {@link ContentHash}
    */
   record Counted(
       BatchRow row,
@@ -42,10 +43,17 @@ final class BatchTally {
       BatchResults results,
       BatchFailures failures,
       boolean doubted,
-      boolean mayLackRuns) {
+      boolean mayLackRuns,
+      String contentHash) {
     Counted naming(int most) {
       return new Counted(
-          row, digest.naming(most), results.naming(most), failures, doubted, mayLackRuns);
+          row,
+          digest.naming(most),
+          results.naming(most),
+          failures,
+          doubted,
+          mayLackRuns,
+          contentHash);
     }
   }
 
@@ -55,6 +63,8 @@ final class BatchTally {
   private final BitSet ungrouped = new BitSet();
   private final TagPool tags = new TagPool();
   private final BatchReader.Rest rest;
+  private final ContentHash content = new ContentHash();
+  private final String contentHash;
   private boolean doubted;
 
   /** It names so many runs in each group. */
@@ -65,6 +75,7 @@ final class BatchTally {
     accumulator = new DigestAccumulator(suite, names);
 
     rest = reader.read(batch, version.exact(), ReadMembers.Detail.ALL, this::add);
+    contentHash = content.finish(rest);
     accumulator.addCosts(rest.millis());
     for (Rejection rejection : rest.rejections()) {
       accumulator.addWithout(
@@ -87,6 +98,7 @@ final class BatchTally {
   }
 
   private void add(ReadMembers.Run run) {
+    content.add(run);
     Results results = run.results();
     if (results == null) {
       accumulator.addWithout(Kind.UNCHECKED, whyUnchecked(run), run.name());
@@ -172,6 +184,7 @@ final class BatchTally {
             asked,
             accumulator.failures(row.name(), version.shown())),
         doubted,
-        rest.inDoubt());
+        rest.inDoubt(),
+        contentHash);
   }
 }

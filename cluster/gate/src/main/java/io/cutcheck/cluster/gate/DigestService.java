@@ -7,7 +7,6 @@ import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.GateRow;
-import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordGate;
 import io.cutcheck.cluster.common.Unavailable;
@@ -15,13 +14,14 @@ import io.cutcheck.cluster.gate.BatchTally.Counted;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchResults;
-import io.cutcheck.view.issues.Issue;
+import io.cutcheck.view.digest.BatchState;
+import io.cutcheck.view.digest.Judgement.Source;
 import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
 
 /**
- * The one place where a batch is judged. Its digest, its counts and the gate's report are views of
- * the same judgement.
+ * The one place where a batch is judged, and where its standing is read. A gate's answer is stored
+ * once, and the digest, the counts and the report are views of it.
  */
 public final class DigestService {
 
@@ -33,18 +33,27 @@ public final class DigestService {
   /** A batch's row names the block that last changed anything of it. */
   private record Key(long batchId, long changed, BatchHead.Version version, int names) {}
 
-  /**
-   * A batch, held against its baseline.
-   *
-   * @param answers that gate's, and then those of the batch's other gates that are shown with it
-   */
+  /** A batch, held against its baseline. */
   record Judged(
-      Counted counted,
-      Baseline baseline,
-      KnownIssues known,
-      Gate gate,
-      List<NightComparison> answers,
-      BatchDigest digest) {}
+      Counted counted, Baseline baseline, KnownIssues known, Gate gate, BatchDigest digest) {}
+
+  /**
+   * A gate's options.
+   *
+   * @param readOnly whether its token may only read
+   */
+  public record Request(Baseline baseline, boolean strict, boolean readOnly) {}
+
+  /**
+   * @param announced whether hooks are to hear of its issues
+   */
+  public record Gated(GateReport report, boolean announced) {}
+
+  private record Shown(Counted counted, StoredAnswer answer) {
+    BatchDigest digest() {
+      return answer.appliedTo(counted.digest());
+    }
+  }
 
   private final Catalog catalog;
   private final SuiteSource suites;
@@ -66,94 +75,107 @@ public final class DigestService {
 
   /**
    * It names so many runs in each group. Without a {@code since}, this and the other views give the
-   * gravest answer of the gates that the batch has been through.
+   * batch's standing, if it has one.
    */
   public BatchDigest digest(String batch, String suite, Baseline baseline, int names)
       throws Unavailable, InterruptedException {
-    return judge(batch, suite, baseline, names).digest;
+    return shown(batch, suite, baseline, names).digest();
   }
 
   public BatchResults results(String batch, String suite) throws Unavailable, InterruptedException {
-    Judged judged = judge(batch, suite, Baseline.NONE, 0);
-    return judged.counted.results().judgedAs(judged.digest);
+    Shown shown = shown(batch, suite, Baseline.NONE, 0);
+    return shown.counted.results().judgedAs(shown.digest());
   }
 
   /** Its links lead to the page at {@code site}. */
   public GateReport report(String batch, String suite, Baseline baseline, int names, String site)
       throws Unavailable, InterruptedException {
-    return report(judge(batch, suite, baseline, names), site);
+    Shown shown = shown(batch, suite, baseline, names);
+    return shown.answer.report(shown.counted.digest(), site);
   }
 
   /**
-   * A gate's report, by its own options alone. From now on no reader is shown a better answer than
-   * this gate would give.
-   *
-   * @param readOnly whether its token may only read
+   * Judges the batch afresh. That becomes its standing, unless the token only reads, or it has a
+   * line or a base and is compared with another batch instead.
    */
-  public GateReport gate(
-      Call call,
-      String batch,
-      String suite,
-      Baseline asked,
-      boolean readOnly,
-      int names,
-      String site)
+  public Gated gate(Call call, String batch, String suite, Request request, int names, String site)
       throws Unavailable, InterruptedException {
     BatchHead.Find.Found found = reader.find(batch, suite);
-    var judge =
-        new BatchJudge(
-            catalog,
-            count(found.head().row(), found.version(), names).naming(names),
-            found.version().suite());
-    GateRow own = judge.gate(asked, since(asked, found.version(), judge), readOnly);
-    Judged judged = judge.by(own, asked);
-    if (!catalog.execute(
-        new RecordGate(
-            call,
-            batch,
-            judged.counted.row().id(),
-            found.version().suite(),
-            own,
-            judge.laxest(readOnly)))) {
+    Judged judged = judge(found.head().row(), found.version(), request.baseline, names);
+    BatchState state = judged.digest.gate().state();
+    boolean stands =
+        !request.readOnly
+            && (judged.baseline.since() == null || judged.baseline.nightsOf() == null);
+    StoredAnswer answer =
+        StoredAnswer.of(judged)
+            .as(
+                request.strict && judged.counted.doubted() ? state.doubted() : state,
+                stands ? Source.RECORDED : Source.UNRECORDED);
+    long id = judged.counted.row().id();
+    GateRow row = stands ? rowOf(judged, request, answer) : null;
+    if (!request.readOnly
+        && !catalog.execute(new RecordGate(call, batch, id, found.version().exact(), row))) {
       throw GateProblem.notFound("batch " + batch);
     }
-    return report(judged, site);
+    // A team whose every gate has a since is told too, but never against a recorded answer.
+    boolean announced = stands || !request.readOnly && standing(found).gate() == null;
+    return new Gated(answer.report(judged.counted.digest(), site), announced);
   }
 
-  private static GateReport report(Judged judged, String site) {
-    NightComparison answer = judged.gate.answer();
-    List<GateReport.Excuse> excused =
-        answer.prints().stream()
-            .filter(print -> judged.answers.stream().noneMatch(it -> it.isAlarming(print)))
-            .map(
-                print -> {
-                  String id = answer.shownIssueOf(print);
-                  return new GateReport.Excuse(
-                      print.question(),
-                      print.key(),
-                      id,
-                      answer.isMuted(print),
-                      judged.known.mute(id).map(IssueRow.Mute::note).orElse(null),
-                      Issue.link(site, judged.digest.suite(), id));
-                })
-            .toList();
-    Night night = judged.baseline.line() == null ? null : judged.gate.night();
-
-    return new GateReport(judged.digest, judged.digest.markdown(site), excused, night);
+  private static GateRow rowOf(Judged judged, Request request, StoredAnswer answer) {
+    Counted counted = judged.counted;
+    int runs = counted.failures().size();
+    return new GateRow(
+        Objects.toString(judged.baseline.since(), "") + (request.strict ? " strict" : ""),
+        counted.contentHash(),
+        counted.row().changed(),
+        runs,
+        answer.shortfall() == null ? runs : answer.shortfall().expected(),
+        answer.packed());
   }
 
-  private Judged judge(String batch, String suite, Baseline asked, int names)
+  private ReadStanding.Standing standing(BatchHead.Find.Found found) throws Unavailable {
+    return catalog.readRecent(new ReadStanding(found.head().row().id(), found.version().exact()));
+  }
+
+  private Shown shown(String batch, String suite, Baseline asked, int names)
       throws Unavailable, InterruptedException {
     BatchHead.Find.Found found = reader.find(batch, suite);
-    return judge(found.head().row(), found.version(), asked, names);
+    Counted counted = count(found.head().row(), found.version(), names).naming(names);
+    if (asked.within(counted.row()).since() != null) {
+      return new Shown(counted, StoredAnswer.of(judge(counted, found.version(), asked)));
+    }
+    ReadStanding.Standing standing = standing(found);
+    if (standing.gate() != null && standing.gate().contentHash().equals(counted.contentHash())) {
+      return new Shown(counted, StoredAnswer.unpack(standing.gate().answer()));
+    }
+    StoredAnswer now = StoredAnswer.of(judge(counted, found.version(), asked));
+    if (standing.gate() != null) {
+      return new Shown(counted, now.as(BatchState.OUTDATED, Source.RECORDED));
+    }
+    if (found.head().exploratory().contains(found.version())) {
+      return new Shown(counted, now.from(Source.EXPLORATORY));
+    }
+    // A night is still compared with those before its own. What excused any other batch is lost.
+    boolean isLost =
+        standing.wasGatedWithoutAnswer()
+            && counted.row().declared().line() == null
+            && counted.digest().failed() > 0;
+    return new Shown(
+        counted,
+        isLost ? now.as(BatchState.UNANSWERED, Source.RECORDED) : now.from(Source.PREVIEW));
   }
 
+  /** What a gate would say now. */
   Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, int names)
       throws Unavailable, InterruptedException {
-    var judge =
-        new BatchJudge(catalog, count(batch, version, names).naming(names), version.suite());
-    GateRow own = judge.gate(asked, since(asked, version, judge), false);
-    return own.since() == null ? judge.gravest(own, asked) : judge.by(own, asked);
+    return judge(count(batch, version, names).naming(names), version, asked);
+  }
+
+  private Judged judge(Counted counted, BatchHead.Version version, Baseline asked)
+      throws Unavailable, InterruptedException {
+    var judge = new BatchJudge(catalog, counted, version.suite());
+    return judge.by(asked, since(asked, version, judge));
   }
 
   /** What the other batch has failed, in every version of the suite that it was asked; or null. */

@@ -149,10 +149,7 @@ final class IssueLister {
         new Marks(
             new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
     for (BatchHead.Version version : latest.versionsOf(suite)) {
-      digests
-          .judge(latest.row(), version, Baseline.NONE, 0)
-          .answers()
-          .forEach(answer -> gates.addAll(answer.marks()));
+      gates.addAll(digests.judge(latest.row(), version, Baseline.NONE, 0).gate().answer().marks());
     }
     if (Baseline.of(latest.row()).nightsOf() != null) {
       return gates;

@@ -3,8 +3,6 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
-import io.cutcheck.cluster.catalog.gate.GateRow;
-import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MuteOnLine;
@@ -29,7 +27,6 @@ public record ReadRecords(String suite, String line, long batchId)
   /**
    * @param exists whether the suite has any version
    * @param nights the oldest first
-   * @param gates those that the batch has been through
    * @param otherSuites if none of those nights is whole, those that tell how large the batch should
    *     be, the latest first
    * @param formatLevel the catalog's, or zero if a keeper of 3.0 answers
@@ -38,7 +35,6 @@ public record ReadRecords(String suite, String line, long batchId)
       boolean exists,
       List<Night> nights,
       List<IssueRow> issues,
-      List<GateRow> gates,
       List<Night> otherSuites,
       List<MuteOnLine> mutes,
       int formatLevel) {
@@ -66,7 +62,6 @@ public record ReadRecords(String suite, String line, long batchId)
         SuiteTable.VERSIONS.hasAny(rows, suite),
         nights.reversed(),
         IssueTable.of(rows, suite),
-        GateTable.of(rows, batchId, suite),
         line == null || nights.stream().anyMatch(Night::whole)
             ? List.of()
             : BatchSize.usual(rows, suite, line, batchId),

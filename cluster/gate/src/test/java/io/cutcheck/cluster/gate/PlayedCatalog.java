@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** A catalog in memory with the suite "s", whose questions x and y fail where a letter is "h". */
 final class PlayedCatalog {
@@ -139,6 +141,14 @@ final class PlayedCatalog {
     return this;
   }
 
+  void write(Consumer<Transaction> change) {
+    catalog.commit(
+        tx -> {
+          change.accept(tx);
+          return null;
+        });
+  }
+
   void delete(String batch) throws Unavailable {
     catalog.execute(new StartOrder(now(), OrderRow.Kind.DELETE, batch, null));
   }
@@ -171,11 +181,16 @@ final class PlayedCatalog {
   /** What the command does: declares, judges, and records. Returns the exit code. */
   int gate(String batch, Baseline baseline) throws Unavailable, InterruptedException {
     batches.declare(now(), batch, baseline, null);
-    GateReport report = batches.digests().gate(now(), batch, "s", baseline, false, 1, "");
+    GateReport report = gate(now(), batch, new DigestService.Request(baseline, false, false));
     if (report.night() != null) {
       batches.record(now(), batch, "s", report.night());
     }
     return report.digest().gate().exit();
+  }
+
+  GateReport gate(Call call, String batch, DigestService.Request request)
+      throws Unavailable, InterruptedException {
+    return batches.digests().gate(call, batch, "s", request, 1, "").report();
   }
 
   BatchDigest digest(String batch) throws Unavailable, InterruptedException {

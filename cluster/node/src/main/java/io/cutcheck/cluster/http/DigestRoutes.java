@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
+import io.cutcheck.cluster.gate.DigestService;
 import io.cutcheck.cluster.gate.GateReport;
 import io.cutcheck.cluster.hooks.HookEvents;
 import io.cutcheck.cluster.reports.ForeignNames;
@@ -60,22 +61,17 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   }
 
   private void gate(HttpCall call) throws IOException, InterruptedException {
-    boolean readOnly = call.caller().isReadOnly();
-    GateReport report =
+    var request =
+        new DigestService.Request(baseline(call), call.flag("strict"), call.caller().isReadOnly());
+    DigestService.Gated gated =
         batches
             .digests()
             .gate(
-                call.asSent(),
-                call.name("batch"),
-                call.name("suite"),
-                baseline(call),
-                readOnly,
-                names(call),
-                site);
-    if (!readOnly) {
-      HookEvents.announce(catalog, report.digest(), site);
+                call.asSent(), call.name("batch"), call.name("suite"), request, names(call), site);
+    if (gated.announced()) {
+      HookEvents.announce(catalog, gated.report().digest(), site);
     }
-    reply(call, report);
+    reply(call, gated.report());
   }
 
   private void reply(HttpCall call, GateReport report) throws IOException {

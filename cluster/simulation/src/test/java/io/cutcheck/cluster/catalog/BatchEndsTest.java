@@ -46,21 +46,21 @@ class BatchEndsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"full", "stopped", "gated", "read"})
+  @ValueSource(strings = {"full", "stopped", "gated", "since"})
   void aHookThatIsAddedWhileTheBatchIsChecked(String state) {
     client.send(client.upload("r", "b"));
     long id = client.batch("b").orElseThrow().id();
-    var gate = new GateRow(null, null, "read".equals(state));
+    var gate = "since".equals(state) ? null : new GateRow("", "", 0, 1, 1, new byte[0]);
     switch (state) {
       case "full" -> client.run(new DeclareBatch(client.now(), "b", null, null, 1, ""));
       case "stopped" -> client.run(new StopBatch(client.now(), "b"));
-      default -> client.run(new RecordGate(client.now(), "b", id, "s", gate, null));
+      default -> client.run(new RecordGate(client.now(), "b", id, "s", gate));
     }
     add("all", null);
     assertThat(announce()).containsExactly("all 0");
 
     client.run(client.publish(client.checks().getFirst(), "nn"));
-    assertThat(announce()).containsExactly(gate.readOnly() ? "all 0" : "all 1");
+    assertThat(announce()).containsExactly(gate == null ? "all 0" : "all 1");
   }
 
   @Test

@@ -1,16 +1,19 @@
 package io.cutcheck.cluster.catalog.gate;
 
 /**
- * That a batch was gated, and with which {@code --since}. It decides only what readers are shown: a
- * gate goes by its own options.
+ * What a gate has answered for one batch and one version of a suite.
  *
- * @param since what that other batch had at the time; null for a gate without the option
- * @param line the one that it named, if the batch had none; else null
- * @param readOnly whether its token may only read. It can then make what is shown only graver
+ * @param options those of the gate, as a text that is only compared
+ * @param contentHash of all in the batch that bears on the answer, as it was then
+ * @param countedAt the block that had last changed the batch
+ * @param runs how many it had
+ * @param expectedRuns more than that if it was short
+ * @param answer compressed JSON, which only the gate reads
  */
-public record GateRow(Night since, String line, boolean readOnly) {
-  /** A gate that is repeated with the same options takes its own place. */
-  public String options() {
-    return (since == null ? "" : since.batch()) + " " + (line == null ? "" : line);
-  }
-}
+public record GateRow(
+    String options,
+    String contentHash,
+    long countedAt,
+    int runs,
+    int expectedRuns,
+    byte[] answer) {}

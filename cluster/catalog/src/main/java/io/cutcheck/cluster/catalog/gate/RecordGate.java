@@ -1,57 +1,53 @@
 package io.cutcheck.cluster.catalog.gate;
 
-import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Command;
-import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
-import java.util.List;
 
 /**
- * Stores what a gate has held a batch against. It answers false if the batch is gone.
+ * Makes a gate's answer its batch's standing, unless a later gate has overtaken it. It answers
+ * false if the batch is gone.
  *
- * @param suite a bare name
- * @param laxest the options of the gate that makes room if need be, or null
+ * @param version an exact name
+ * @param gate null if its answer is no standing. The call is still refused if it is late
  */
-public record RecordGate(
-    Call call, String batch, long batchId, String suite, GateRow gate, String laxest)
+public record RecordGate(Call call, String batch, long batchId, String version, GateRow gate)
     implements Command<Boolean> {
   @Override
   public Boolean apply(Transaction tx) {
-    BatchRow row = BatchTable.BATCHES.get(tx, batch).orElse(null);
-    if (row == null || row.id() != batchId) {
+    BatchRow found = BatchTable.BATCHES.get(tx, batch).orElse(null);
+    if (found == null || found.id() != batchId) {
       return false;
     }
-    if (gate.readOnly()) {
-      // A late gate was meant for the batch that has been deleted since.
-      call.set(tx, Absences.at(tx, BatchTable.BATCHES.key(batch)), true, "the batch " + batch);
-    } else {
-      row = BatchTable.touch(tx, call, row);
-    }
-    List<GateRow> earlier = GateTable.of(tx, batchId, suite);
-    if (earlier.contains(gate)) {
+    BatchRow row = BatchTable.touch(tx, call, found);
+    if (gate == null) {
       return true;
     }
-    long others =
-        earlier.stream()
-            .filter(it -> it.readOnly() == gate.readOnly() && !it.options().equals(gate.options()))
-            .count();
-    if (others >= GateTable.MOST_GATES) {
-      if (earlier.stream()
-          .noneMatch(it -> it.readOnly() == gate.readOnly() && it.options().equals(laxest))) {
-        throw Refusal.busy("the batch " + batch + " is being gated by others");
+    if (GateTable.ANSWERS.get(tx, batchId, version).orElse(null)
+        instanceof GateTable.Recorded old) {
+      if (isOvertakenBy(old)) {
+        return true;
       }
-      tx.write(GateTable.key(batchId, suite, gate.readOnly(), laxest), null);
-    }
-    tx.write(
-        GateTable.key(batchId, suite, gate.readOnly(), gate.options()), CatalogCodec.write(gate));
-    // Open pages watch the batch's row. A first gate without options shows them nothing new.
-    if (!gate.options().isBlank() || !earlier.isEmpty()) {
+      call.set(tx, old.setAt(), !hasOptionsOf(old), "the standing of the batch " + batch);
+      // Open pages watch this row, but a change of it costs each node another count of the batch.
+      // So a first answer leaves it alone: pages keep asking about a batch that has none.
       BatchTable.put(tx, row);
     }
+    GateTable.ANSWERS.put(tx, new GateTable.Recorded(gate, tx.position()), batchId, version);
     return true;
+  }
+
+  /** Of two shards that gate at once, the one that was sent first may have seen more runs. */
+  private boolean isOvertakenBy(GateTable.Recorded other) {
+    boolean hasSeenMore =
+        hasOptionsOf(other) && !other.gate().contentHash().equals(gate.contentHash());
+    return other.gate().countedAt() > gate.countedAt()
+        || call.isSurelyBefore(other.setAt()) && !hasSeenMore;
+  }
+
+  private boolean hasOptionsOf(GateTable.Recorded other) {
+    return other.gate().options().equals(gate.options());
   }
 }

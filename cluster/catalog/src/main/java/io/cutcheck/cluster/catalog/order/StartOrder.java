@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -69,6 +70,7 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
               Absences.at(tx, key.with(SuiteVersion.bareName(name))));
       call.set(tx, cancelled, true, "the check of the batch " + batch);
       BatchTable.touch(tx, call, row);
+      GateTable.noteRecheck(tx, row.id(), version.version());
       BatchTable.bind(tx, batch, version, suite.altered());
     }
     return Optional.of(Orders.start(tx, kind, call, batch, name));

@@ -18,6 +18,7 @@ import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.List;
@@ -113,6 +114,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
     MemberTable.join(tx, run, upload);
     Rejections.mend(tx, upload);
     if (suite != null) {
+      GateTable.noteUpload(tx, batchId, suite.version());
       BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
     }
     if (!wasIn) {
