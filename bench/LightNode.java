@@ -100,7 +100,7 @@ boolean isReady() {
   /** What a client's three calls do: it asks for the position, uploads, and waits for the report. */
   Report check(String run, byte[] tar) throws IOException, InterruptedException {
     Call call = Call.at(catalog.barrier());
-    var targets = catalog.read(new UploadTargets(List.of(run), "night", "suite", false, null));
+    var targets = catalog.read(new UploadTargets(List.of(run), "night", "suite", false, Map.of()));
     var upload = new UploadRequest(call, run, SuiteChoice.of("suite"), "night", Map.of(), tasks.random().nextLong(), null);
     try (var received = store.scratch().upload(out -> out.write(tar))) {
       services.uploads().accept(upload, targets.places().getFirst().run(), received, () -> false);

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -33,9 +32,7 @@ final class HolderPoll<T> {
     boolean isRefusal(Peers peers) {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
         if (cause instanceof Transport.ErrorReply) {
-          // 3.0 does not say which, and its full disk must not stop the cluster.
-          return node.formatLevel() == FormatLevel.FIRST
-              || String.valueOf(cause.getMessage()).startsWith(RemoteHolder.REFUSAL);
+          return String.valueOf(cause.getMessage()).startsWith(RemoteHolder.REFUSAL);
         }
       }
       return failure != null && peers.isSelf(node.id());

@@ -73,7 +73,6 @@ public final class QueueQueries {
    * waits on purpose, and one that has failed was sent there so that it is tried on another node.
    *
    * @param seed makes thieves choose differently
-   * @param thief null if a node of 3.0 asks
    */
   public record Movable(String owner, long seed, int most, String thief)
       implements Query<List<JobRecord>> {
@@ -86,7 +85,7 @@ public final class QueueQueries {
           .sorted(Comparator.comparing(job -> job.claim().origin()))
           .limit(most)
           .map(job -> JobRecord.of(rows, job.check()).orElseThrow())
-          .filter(job -> thief == null || new Owners(rows).suits(thief, job.run()))
+          .filter(job -> new Owners(rows).suits(thief, job.run()))
           .toList();
     }
   }

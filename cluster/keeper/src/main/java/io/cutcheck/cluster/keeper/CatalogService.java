@@ -166,7 +166,7 @@ public final class CatalogService implements AutoCloseable {
   public Optional<String> whyNotReady() {
     Optional<String> why = poller.whyNotReady().or(() -> archiveCheck.whyNotReady(wasReady));
     wasReady = wasReady || why.isEmpty();
-    return why;
+    return wasReady ? why : context.olderMembers().advice().or(() -> why);
   }
 
   /** Whether this node has looked for the catalog's newest block in its store, in vain. */

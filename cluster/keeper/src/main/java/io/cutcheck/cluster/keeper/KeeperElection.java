@@ -93,6 +93,11 @@ final class KeeperElection {
   private void takePart(Arbiter.Session in) throws IOException, InterruptedException {
     while (isKeeper() && !in.hasEnded()) {
       Optional<String> leader = in.leader();
+      if (leader.isEmpty() && whyNotLead(in).orElse(null) instanceof String why) {
+        become(new KeeperRole.Idle(why));
+        context.clock().sleep(LOOK_EVERY);
+        continue;
+      }
       if (leader.isEmpty()) {
         Duration delay = TURN.multipliedBy(turn());
         become(NO_LEADER);
@@ -112,6 +117,12 @@ final class KeeperElection {
       }
       in.awaitChange(WHILE_NOTHING_CHANGES);
     }
+  }
+
+  private Optional<String> whyNotLead(Arbiter.Session in) throws IOException, InterruptedException {
+    return context.peers().older().isEmpty()
+        ? Optional.empty()
+        : context.olderMembers().whyNotLead(HeadValue.decode(in.head().value()));
   }
 
   /** If one machine led both ZooKeeper and the catalog, the two timeouts would add up. */

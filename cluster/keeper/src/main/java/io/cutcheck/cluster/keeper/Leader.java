@@ -100,7 +100,7 @@ final class Leader implements KeeperRole {
             () -> show(NotServing.forNow(Unavailable.UPGRADING)));
     var blankMembers = new HashSet<Member>();
     long since = context.clock().nanoTime();
-    while (!session.hasEnded()) {
+    while (!session.hasEnded() && context.olderMembers().whyNotLead(chain.head()).isEmpty()) {
       boolean founding = false;
       try {
         if (chain.head().stopped() != null) {

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.keeper;
 
-import io.cutcheck.cluster.archive.BucketChallenge;
 import io.cutcheck.cluster.archive.LogBlock;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,6 +32,7 @@ final class LeaderEndpoints {
     calls.serve(LogCall.FOLLOW, this::feed);
     calls.serve(LogCall.REBUILD, this::rebuild);
     calls.serve(LogCall.CONFIRM, this::confirm);
+    calls.serve(LogCall.VOUCH, asked -> shared.finds(LogBlock.decode(asked.encoded().getFirst())));
     calls.serve(
         LogCall.LOOK, asked -> shared.looksFor(LogBlock.decode(asked.encoded().getFirst())));
     calls.serve(
@@ -113,9 +113,6 @@ final class LeaderEndpoints {
   /** ZooKeeper has chosen the block, so anybody may put it into the archive. */
   private boolean confirm(LogCall.Blocks chosen) throws IOException, InterruptedException {
     LogBlock block = LogBlock.decode(chosen.encoded().getFirst());
-    if (BucketChallenge.isQuestion(block)) {
-      return shared.finds(block);
-    }
     try {
       context.archive().confirm(block);
       return true;

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
-import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.MissingBlocks;
@@ -84,9 +83,6 @@ final class LeaderStart {
       context
           .archive()
           .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);
-    }
-    if (head.position() == 1 && context.archive() instanceof BucketArchive bucket) {
-      bucket.confirm(head); // Nodes of 3.0 find no challenge in a blank bucket.
     }
     if (shared.whyNotLead(head).orElse(null) instanceof String why) {
       throw new Unavailable(why);

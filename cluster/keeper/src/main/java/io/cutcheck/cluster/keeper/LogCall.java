@@ -55,6 +55,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
       new LogCall<>("clock", Caller.class, ClockReading.class, SHORT);
   static final LogCall<Blocks, Boolean> CONFIRM =
       new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
+  static final LogCall<Blocks, Boolean> VOUCH =
+      new LogCall<>("vouch", Blocks.class, Boolean.class, LONG);
   static final LogCall<Blocks, Boolean> LOOK =
       new LogCall<>("look", Blocks.class, Boolean.class, LONG);
 
@@ -153,7 +155,7 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   /**
    * @param number tells a repetition from a new request
    * @param backup null if there is none
-   * @param backupOf null if there is none, or a node of 3.0 asks
+   * @param backupOf null if there is none
    */
   record Repair(long number, boolean force, Offer backup, BackupOwner backupOf) {}
 

@@ -39,6 +39,10 @@ record LogContext(
     return new FormatUpgrade(origin.conversions());
   }
 
+  OlderMembers olderMembers() {
+    return new OlderMembers(peers);
+  }
+
   String self() {
     return peers.self().id();
   }

@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * The first is a leader whose challenge most keepers find.
  */
 final class SharedBucket {
-  /** A challenge that a leader of 3.0 does not find holds up its next block for a second. */
   private static final Duration AFTER_REFUSAL = Duration.ofSeconds(10);
 
   private record Denial(String why, long atNanos) {}
@@ -97,7 +96,7 @@ final class SharedBucket {
         && !context.clock().hasElapsed(AFTER_REFUSAL, last.atNanos())) {
       return Optional.of(last.why());
     }
-    Map<String, Boolean> found = challenge(bucket, block, nodes, LogCall.CONFIRM);
+    Map<String, Boolean> found = challenge(bucket, block, nodes, LogCall.VOUCH);
     if (found.containsValue(true)) {
       admit(block);
     } else if (!found.isEmpty()) {
@@ -139,7 +138,7 @@ final class SharedBucket {
     if (context.archive() instanceof BucketArchive bucket) {
       boolean found = false;
       try {
-        found = bucket.has(question.home(), question.previous());
+        found = bucket.has(question.home(), question.id());
         return found;
       } finally {
         if (!found) {

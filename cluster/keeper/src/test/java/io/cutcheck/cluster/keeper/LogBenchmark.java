@@ -111,7 +111,7 @@ final class LogBenchmark implements Origin {
     var first = new Transaction(new MemoryRows(), 1);
     new StoreSuite(Call.at(0), StoreSuite.Mode.PUT, "s", "text", STATUSES.length(), 1 << 20)
         .apply(first);
-    new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.FIRST, true))
+    new Join(new NodeRow("n3", 0, URI.create("https://n3"), "", true, FormatLevel.NEWEST, true))
         .apply(first);
     var rows = new MemoryRows();
     rows.apply(first.changes());

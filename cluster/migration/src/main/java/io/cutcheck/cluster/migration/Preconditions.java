@@ -60,10 +60,7 @@ final class Preconditions {
   static Optional<String> olderNodes(OldCatalog catalog) {
     return Optional.of(catalog.members())
         .filter(nodes -> !nodes.isEmpty())
-        .map(
-            nodes ->
-                "this version does not run beside older ones, such as on %s. Nothing was changed. Restart them all with this version, without waiting for any to be ready"
-                    .formatted(some(nodes)));
+        .map(Unavailable::besideOlderNodes);
   }
 
   /** False if no old version has stored anything. */

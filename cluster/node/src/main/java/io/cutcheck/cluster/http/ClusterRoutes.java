@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.Member;
@@ -17,7 +16,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
@@ -90,9 +88,7 @@ public record ClusterRoutes(
         HttpJson.MAPPER
             .createObjectNode()
             .put("engine", Report.ENGINE)
-            .put(
-                "format_level",
-                Objects.requireNonNullElse(figures.formatLevel(), FormatLevel.FIRST))
+            .put("format_level", figures.formatLevel())
             .put("self", peers.self().id())
             .putPOJO("nodes", members.stream().map(m -> describe(m, heard.get(m.id()))).toList())
             .putPOJO("departed", peers.departed())

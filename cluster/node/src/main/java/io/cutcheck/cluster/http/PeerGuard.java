@@ -15,8 +15,15 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
     Member self = peers.self();
     String name = HttpTransport.nameOf(self);
     call.header(HttpTransport.FROM, name);
+    String caller = call.requestHeader(HttpTransport.FROM_SESSION).orElse("");
+    if (peers.older().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals)) {
+      throw new HttpProblem(
+          503,
+          "it runs a version with a higher format level, which does not run beside this one."
+              + " Restart all nodes with that version");
+    }
     if (!call.requestHeader(HttpTransport.TO)
-        .map(to -> to.equals(name) && isFromThisCluster(self, call))
+        .map(to -> to.equals(name) && isFromThisCluster(self, caller, call))
         .orElse(false)) {
       throw new HttpProblem(
           HttpTransport.MISDIRECTED,
@@ -33,9 +40,8 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
    * last session still makes it a member of this one. Either list of members may lag, so it is
    * enough that one of the two nodes knows the other's present session.
    */
-  private boolean isFromThisCluster(Member self, HttpCall call) {
+  private boolean isFromThisCluster(Member self, String caller, HttpCall call) {
     String called = call.requestHeader(HttpTransport.TO_SESSION).orElse("");
-    String caller = call.requestHeader(HttpTransport.FROM_SESSION).orElse("");
     return call.path().startsWith(PeerEndpoint.ACROSS_CLUSTERS)
         || called.equals(HttpTransport.sessionOf(self))
         || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);

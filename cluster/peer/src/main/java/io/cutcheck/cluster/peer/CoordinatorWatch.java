@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.peer;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -52,8 +51,7 @@ public record CoordinatorWatch(Peers peers, BackgroundTasks tasks, BooleanSuppli
 
   private boolean saysItCan(Member node) {
     try {
-      return node.formatLevel() != FormatLevel.FIRST
-          && peers.get(node, PATH, Boolean.class, Peers.POLL_TIMEOUT);
+      return peers.get(node, PATH, Boolean.class, Peers.POLL_TIMEOUT);
     } catch (IOException silent) {
       return false;
     }

@@ -117,6 +117,11 @@ public final class Peers {
     return index().all();
   }
 
+  /** The members that run 3.0 or 3.1. No other method counts them. */
+  public List<Member> older() {
+    return index().older();
+  }
+
   /**
    * The nodes that take new runs: none that is draining and, in a large cluster, no ZooKeeper
    * server.
@@ -280,7 +285,10 @@ public final class Peers {
     List<String> gone =
         before.byId().keySet().stream().filter(id -> !now.byId().containsKey(id)).toList();
     List<String> fresh =
-        now.source().stream().filter(node -> !before.has(node)).map(Member::id).toList();
+        now.source().stream()
+            .filter(node -> !MemberIndex.isOlder(node) && !before.has(node))
+            .map(Member::id)
+            .toList();
     gone.forEach(id -> formerMembers.put(id, before.byId().get(id)));
     for (Listener listener : listeners) {
       gone.forEach(listener.left());

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.order.OrderRow;
@@ -14,7 +13,6 @@ import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +109,7 @@ class BadRowsTest {
 
   @Test
   void aRunAroundWhichVersion3RemovedItsBatchIsFreedByTheUpgrade() {
-    var old = new Client(new MemoryCatalog(FormatLevel.FIRST));
+    var old = new Client(new MemoryCatalog());
     old.run(old.upload("sound", "before"));
     for (String batch : List.of("gone", "again")) {
       old.run(old.upload("stray", "logs", batch, SuiteChoice.of("s"), Map.of("k", "v")));
@@ -126,11 +124,7 @@ class BadRowsTest {
     old.run(old.upload("last", "again"));
     assertThat(old.problems()).isNotEmpty();
 
-    old.catalog.commit(
-        tx -> {
-          HistoryTable.raiseLevel(tx, FormatLevel.SECOND);
-          return null;
-        });
+    old.overwrite(Key.EMPTY.with("stray-members"), "0"); // 3.0 had no such cursor.
     old.run(new Tick(1));
 
     assertThat(old.problems()).isEmpty();

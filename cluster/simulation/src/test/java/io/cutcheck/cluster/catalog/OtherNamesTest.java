@@ -186,7 +186,8 @@ class OtherNamesTest {
                     batch ->
                         client
                             .catalog
-                            .inspect(new UploadTargets(List.of("r"), batch, null, true, null)::read)
+                            .inspect(
+                                new UploadTargets(List.of("r"), batch, null, true, Map.of())::read)
                             .places()
                             .getFirst()
                             .forTar(Client.blob("logs").hash())

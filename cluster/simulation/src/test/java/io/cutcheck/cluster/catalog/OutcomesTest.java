@@ -80,7 +80,7 @@ class OutcomesTest {
 
   @Test
   void aNodeThatLeftAtAnUnknownTimeStillHoldsTheRetentionUp() {
-    var gone = new NodeRow("w", 1, URI.create("http://w"), "", true, FormatLevel.FIRST, false);
+    var gone = new NodeRow("w", 1, URI.create("http://w"), "", true, FormatLevel.NEWEST, false);
     client.catalog.commit(
         tx -> {
           NodeRow.TABLE.put(tx, gone, gone.id());

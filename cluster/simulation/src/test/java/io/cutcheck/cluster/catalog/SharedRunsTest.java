@@ -75,15 +75,28 @@ class SharedRunsTest {
   }
 
   @Test
-  void aCheckThatVersion3WroteIsWantedByEveryBatchThatFollowsIt() {
+  void aCheckThatVersion3WroteGoesOnIfTheRunMayHaveBeenAskedBetweenTwoBatches() {
     client.run(client.upload("r", "night"));
+    client.run(new AskCheck(client.now(), "r", "s"));
     client.run(client.upload("r", "pull"));
     dropWishes();
 
     cancel("pull");
-    assertThat(statuses()).isEqualTo("rr");
     cancel("night");
+    assertThat(statuses()).isEqualTo("rr");
+    client.run(new CancelCheck(client.now(), "r", "s"));
     assertThat(statuses()).isEqualTo("cc");
+  }
+
+  @Test
+  void orBeforeItsBatchWasAsked() {
+    client.run(client.upload("r", "logs", "b", null, Map.of()));
+    client.run(new AskCheck(client.now(), "r", "s"));
+    client.run(client.order(OrderRow.Kind.CHECK, "b"));
+    dropWishes();
+
+    cancel("b");
+    assertThat(statuses()).isEqualTo("rr");
   }
 
   @Test

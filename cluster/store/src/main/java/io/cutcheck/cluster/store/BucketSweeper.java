@@ -203,10 +203,6 @@ final class BucketSweeper {
       fenced.stream()
           .limit(Math.max(0, MOST_REPORTED - strayRuns.size()))
           .forEach(file -> strayRuns.add(file.run()));
-      if (strays.spare() == null) {
-        unnamed.clear(); // A leader of 3.0 would let the logs of lost runs expire.
-        return;
-      }
       search.through(fenced);
       // Those of versions before 3.0 stay for good: no history tells if they were acknowledged.
       List<FileRow> dated =

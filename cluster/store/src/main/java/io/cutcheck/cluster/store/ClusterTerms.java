@@ -9,7 +9,6 @@ import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -153,10 +152,7 @@ final class ClusterTerms {
 
   private void record(Terms known) throws IOException {
     Terms recorded = known;
-    // A keeper of 3.0 does not know the command.
-    if (!known.storeId().isEmpty()
-        && !known.storeId().equals(declaredTo)
-        && peers.all().stream().noneMatch(node -> node.formatLevel() == FormatLevel.FIRST)) {
+    if (!known.storeId().isEmpty() && !known.storeId().equals(declaredTo)) {
       var promises =
           new NodePromises(own.copies(), own.retentionMillis(), own.passedRetentionMillis());
       catalog.execute(new NodePromises.Declare(peers.self().id(), promises));

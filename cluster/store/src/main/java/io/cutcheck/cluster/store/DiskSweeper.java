@@ -130,10 +130,6 @@ final class DiskSweeper {
       List<FileName> page =
           List.copyOf(files.subList(from, Math.min(files.size(), from + Strays.PAGE)));
       Strays strays = catalog.readRecent(new Strays.Read(remover.holder(), page));
-      if (strays.spare() == null) {
-        keptSpare = true;
-        continue;
-      }
       views.requireStore(strays.storeId());
       var waiting = new ArrayList<FileName>();
       for (FileRow row : strays.spare()) {

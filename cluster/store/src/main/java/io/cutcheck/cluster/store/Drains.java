@@ -8,7 +8,6 @@ import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.catalog.cluster.Terms;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -126,8 +125,7 @@ public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
 
   private boolean mayHaveSpareCopies(Member node) {
     try {
-      return node.formatLevel() != FormatLevel.FIRST
-          && peers.get(node, DiskSweeper.SPARES, Boolean.class, Peers.POLL_TIMEOUT);
+      return peers.get(node, DiskSweeper.SPARES, Boolean.class, Peers.POLL_TIMEOUT);
     } catch (IOException silent) {
       return true;
     }

@@ -14,7 +14,6 @@ import io.cutcheck.cluster.catalog.run.Repack;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -164,20 +163,13 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     if (!parts.isEmpty()) {
       var pack = new Pack();
       var names = new ArrayList<String>();
-      Map<String, List<String>> runs = runsOf(old);
+      Map<String, List<String>> runs = catalog.readRecent(new Repack.RunsByHash(old.name()));
       for (Blob blob : wanted.stream().filter(parts::containsKey).toList()) {
         pack.add(parts.get(blob), blob);
         names.add(String.join(" ", runs.getOrDefault(blob.hash(), List.of())));
       }
       succeed(catalog, store, old.name(), pack, runs.isEmpty() ? List.of() : names, isSafe);
     }
-  }
-
-  /** A keeper of 3.0 can't tell, and a damaged pack must not wait for the upgrade's end. */
-  private Map<String, List<String>> runsOf(FileRow pack) throws Unavailable {
-    return peers.all().stream().anyMatch(node -> node.formatLevel() == FormatLevel.FIRST)
-        ? Map.of()
-        : catalog.readRecent(new Repack.RunsByHash(pack.name()));
   }
 
   /**

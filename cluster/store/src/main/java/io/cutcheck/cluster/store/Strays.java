@@ -10,7 +10,6 @@ import io.cutcheck.cluster.catalog.run.LostLogs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Those of some copies whose files have no row, and that have no removal row either. Most are left
@@ -18,8 +17,7 @@ import java.util.Objects;
  *
  * @param clock the cluster's
  * @param retention null if nothing expires
- * @param spare the rows of the files that the catalog has, but on other nodes. Null in an answer of
- *     3.0, whose {@code files} include those
+ * @param spare the rows of the files that the catalog has, but on other nodes
  * @param missed those of the strays that are the logs of lost runs, with no replicas
  */
 public record Strays(
@@ -31,10 +29,6 @@ public record Strays(
     List<FileRow> spare,
     List<FileRow> missed) {
   static final int PAGE = 500;
-
-  public Strays {
-    missed = Objects.requireNonNullElse(missed, List.of());
-  }
 
   /** Picks them from a holder's copies. */
   public record Read(String holder, List<FileName> files) implements Query<Strays> {

@@ -3,9 +3,7 @@ package io.cutcheck.cluster.catalog.batch;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.util.List;
 
 /**
@@ -35,12 +33,10 @@ public final class ExpiredMembers {
     EXPIRED.scan(tx, run).toList().forEach(entry -> tx.write(entry.key(), null));
   }
 
-  /** A leader of 3.0 would not keep these rows up to date. */
   public static void add(Transaction tx, RunRow run) {
     for (String batch : run.batches()) {
       long id = BatchTable.require(tx, batch).id();
-      if (MemberTable.MEMBERS.has(tx, id, run.name())
-          && HistoryTable.hasReached(tx, FormatLevel.SECOND)) {
+      if (MemberTable.MEMBERS.has(tx, id, run.name())) {
         EXPIRED.put(tx, run.lastSet(), run.name(), id);
       }
     }

@@ -4,10 +4,8 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -25,10 +23,9 @@ public final class StrayMembers {
 
   private StrayMembers() {}
 
-  /** The cursor's key, while there is more to do and no 3.0 node can make further strays. */
+  /** The cursor's key, while there is more to do. */
   public static Stream<Key> due(Rows rows) {
-    boolean isDue = cursor(rows) != DONE && HistoryTable.hasReached(rows, FormatLevel.SECOND);
-    return isDue ? Stream.of(CURSOR.key()) : Stream.empty();
+    return cursor(rows) != DONE ? Stream.of(CURSOR.key()) : Stream.empty();
   }
 
   /** Passes so many batches, or removes so many strays. */

@@ -8,8 +8,7 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -25,40 +24,38 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
 
   static final Wishes NONE = new Wishes(new TreeMap<>());
 
-  /** The check's own or, since 3.0 stored none, those that the rows around it tell of. */
+  /**
+   * The check's own. Versions before 3.1 stored none, so there the run counts as an asker beside
+   * the batches, unless a batch's upload was the job's only request.
+   */
   public static Wishes of(Rows rows, RunRow run, CheckRow check) {
     if (check.wishes() != null) {
       return check.wishes();
     }
     Setting<Boolean> last = check.cancellation();
     var wish = new Setting<>(!last.value(), last.at());
-    // The batches that have asked, each with the block of the run's last upload to it.
-    var uploads = new TreeMap<String, Long>();
-    run.batches().stream()
-        .filter(batch -> wish.value() && follows(rows, batch, check.id()))
-        .forEach(batch -> uploads.put(batch, lastUpload(rows, batch, run.name())));
-    if (check.hasJob() && check.claim().since() == last.at() && uploads.containsValue(last.at())) {
-      // That upload has made the job, so the others had cancelled.
-      uploads.values().removeIf(block -> block != last.at());
-    }
+    List<String> batches =
+        run.batches().stream()
+            .filter(batch -> wish.value() && follows(rows, batch, check.id()))
+            .toList();
+    List<String> onlyAsker =
+        batches.stream()
+            .filter(batch -> lastUpload(rows, batch, run.name()) == last.at())
+            .filter(_ -> wasFirstRequest(run, check, last.at()))
+            .toList();
     var all = new TreeMap<String, Setting<Boolean>>();
-    uploads.keySet().forEach(batch -> all.put(batch, wish));
-    if (all.isEmpty() || hasUnexplainedRequest(run, check, uploads.values())) {
+    (onlyAsker.isEmpty() ? batches : onlyAsker).forEach(batch -> all.put(batch, wish));
+    if (onlyAsker.isEmpty()) {
       all.put(THE_RUN, wish);
     }
     return new Wishes(all);
   }
 
-  /**
-   * Whether the job came with the run, and its first or its last request was none of these uploads.
-   * The pin is as old as the run until somebody sets it.
-   */
-  private static boolean hasUnexplainedRequest(
-      RunRow run, CheckRow check, Collection<Long> uploads) {
-    return check.hasJob()
-        && check.claim().origin() == JobOrigin.UPLOAD
-        && (Collections.min(uploads) > run.pin().at()
-            || !uploads.contains(check.cancellation().at()));
+  /** Whether that block made the job, or the run. A pin is as old as its run until it is set. */
+  private static boolean wasFirstRequest(RunRow run, CheckRow check, long block) {
+    boolean isImported = block == 0;
+    return !isImported
+        && (check.hasJob() && check.claim().since() == block || run.pin().at() == block);
   }
 
   private static long lastUpload(Rows rows, String batch, String run) {

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -50,10 +49,6 @@ public record NodePromises(long copies, long retentionMillis, long passedRetenti
   public record ReadBacking(Flag flag, long value) implements Query<Backing> {
     @Override
     public Backing read(Rows rows) {
-      // Until then a node may run 3.0 again, and leave its row as it was.
-      if (!HistoryTable.hasReached(rows, FormatLevel.SECOND)) {
-        return new Backing(null, true);
-      }
       boolean anyUntold = false;
       for (NodeRow node : NodeRow.TABLE.values(rows).toList()) {
         if (node.up() || CountAbsent.hasLeftWithin(rows, node.id(), A_RESTART)) {

@@ -15,10 +15,8 @@ public record ClusterOverview() implements Query<ClusterOverview.Figures> {
   /**
    * How many runs and files are stored, the checks for which two results have differed, and the
    * rows that fail.
-   *
-   * @param formatLevel null from a keeper of 3.0, which serves only at the first
    */
-  public record Figures(long runs, long files, List<String> alarms, Integer formatLevel) {}
+  public record Figures(long runs, long files, List<String> alarms, int formatLevel) {}
 
   @Override
   public Figures read(Rows rows) {

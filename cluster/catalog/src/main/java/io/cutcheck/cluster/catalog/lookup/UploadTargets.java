@@ -23,7 +23,7 @@ import java.util.Optional;
  * @param batch or null, and so with the suite
  * @param qualify whether a run becomes {@code RUN@BATCH} if other logs, outside the batch, have its
  *     name
- * @param origins by the runs' names, as far as they are known. Null if 3.0 asks
+ * @param origins by the runs' names, as far as they are known
  */
 public record UploadTargets(
     List<String> runs,
@@ -32,10 +32,6 @@ public record UploadTargets(
     boolean qualify,
     Map<String, UploadOrigin> origins)
     implements Query<UploadTargets.Targets> {
-  public UploadTargets {
-    origins = origins == null ? Map.of() : origins;
-  }
-
   /** The places are in the order of the runs. */
   public record Targets(CheckTarget.Target suite, List<Place> places) {}
 

@@ -10,7 +10,7 @@ import io.cutcheck.cluster.catalog.file.FileUse;
  * Says that no copy of a file is left. It answers false, and changes nothing, unless the file's
  * replicas are still those that the caller has asked, and no upload may have mended it since.
  *
- * @param since a position that the caller knew before it asked. Zero from 3.0
+ * @param since a position that the caller knew before it asked
  */
 public record LoseFile(FileRow seen, long since) implements Command<Boolean> {
   @Override

@@ -4,17 +4,15 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * Where the logs of the lost runs lay, so that a copy which turns up is known for theirs. Runs that
- * were lost before {@link FormatLevel#SECOND} begin as {@link UnplacedLogs}.
+ * were lost before 3.1 begin as {@link UnplacedLogs}.
  */
 public final class LostLogs {
   /** A lost run's part of a file, and the hash and size of that file. */
@@ -60,11 +58,9 @@ public final class LostLogs {
   }
 
   static void note(Transaction tx, Place place) {
-    if (HistoryTable.hasReached(tx, FormatLevel.SECOND)) {
-      String folder = StoredFile.folderOf(place.slice.file());
-      PLACES.put(tx, place, folder, place.runId);
-      FOLDERS.put(tx, folder, place.runId);
-    }
+    String folder = StoredFile.folderOf(place.slice.file());
+    PLACES.put(tx, place, folder, place.runId);
+    FOLDERS.put(tx, folder, place.runId);
   }
 
   static void forget(Transaction tx, RunRow run) {

@@ -15,7 +15,7 @@ import java.util.Map;
  * @param logs a slice of the command's file. Null for a repeat, unless the stored logs are lost
  * @param facts null if the logs are
  * @param receivedHash that of the tar as the client sent it, by which it mends rejections
- * @param digest that of the logs, whatever their tar. Null without a batch, or from a node of 3.0
+ * @param digest that of the logs, whatever their tar. Null without a batch
  * @param time of day, for people only
  * @param batch or null
  * @param suite or null

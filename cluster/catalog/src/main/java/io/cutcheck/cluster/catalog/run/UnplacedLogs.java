@@ -6,19 +6,16 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The runs that were lost before {@link FormatLevel#SECOND}, when nothing noted where their logs
- * had been. Only the hash and length of those are left. A migration goes through the runs once to
- * list them.
+ * The runs that were lost before 3.1, when nothing noted where their logs had been. Only the hash
+ * and length of those are left. A migration goes through the runs once to list them.
  */
 public final class UnplacedLogs {
   private static final int PAGE = 2000;
@@ -62,10 +59,9 @@ public final class UnplacedLogs {
 
   private UnplacedLogs() {}
 
-  /** The cursor's key, while there is more to do and no 3.0 node can lose further runs. */
+  /** The cursor's key, while there is more to do. */
   public static Stream<Key> due(Rows rows) {
-    boolean isDue = !cursor(rows).done && HistoryTable.hasReached(rows, FormatLevel.SECOND);
-    return isDue ? Stream.of(CURSOR.key()) : Stream.empty();
+    return cursor(rows).done ? Stream.empty() : Stream.of(CURSOR.key());
   }
 
   /** Goes through so many runs. */
