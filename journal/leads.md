@@ -17,7 +17,6 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
 - A link still fills a batch through a node of 3.0.
 - Deleting a `RUN+twice` twin may clear a warning that only the twin had. A mute that a node of 3.0 sets during a short night keeps that night's rate.
-- A user's own `linearizable` query on clients' logs alone has no guard. `verify` checks a query's warnings only with `--suite`.
 
 **Others**
 

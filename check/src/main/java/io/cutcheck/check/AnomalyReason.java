@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Tells why a key is not linearizable: which read saw what, after which write. Its key names only
- * the kind of anomaly, so that one bug is one issue whatever keys it hits.
+ * Tells why a key is not linearizable: which read saw what, after which write. Its key names the
+ * kind of anomaly and the sorts of event that served its answers, which tell a stale read from a
+ * lost write, whatever keys they hit.
  */
 record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
   private static final int MOST_OPERATIONS = 8;
@@ -62,13 +63,35 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
       }
     }
     return new Reason(
-        "not linearizable: " + summary(),
+        "not linearizable: " + summary() + servers(shown, descriptions),
         sentences,
         events.stream().reduce((_, last) -> last),
         bindings.stream().distinct().toList(),
         List.of(),
         List.of(),
         List.of());
+  }
+
+  private String servers(List<Anomaly.Access> shown, EventDescriptions descriptions) {
+    List<String> sorts =
+        shown.stream()
+            .filter(it -> it.answer() >= 0)
+            .map(it -> serving(it.answer()))
+            .map(event -> descriptions.sortOf(event) + descriptions.onRole(event))
+            .distinct()
+            .sorted()
+            .toList();
+    return sorts.isEmpty() ? "" : ", served by " + String.join(" and ", sorts);
+  }
+
+  /** The event that sends the answer, or the answer itself if it receives nothing. */
+  private int serving(int answer) {
+    return trace
+        .messages()
+        .receivedBy(answer)
+        .map(trace.messages()::sendEvent)
+        .findFirst()
+        .orElse(answer);
   }
 
   private String summary() {

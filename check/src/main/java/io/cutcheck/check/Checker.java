@@ -25,6 +25,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,7 +123,7 @@ public final class Checker {
           new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
       return explained ? withReplay(peak, question, options) : peak;
     } else if (question.query().judgesSchedules()) {
-      return new WholeQueryVerdict(detector, certifier, question, fit, options).verdict();
+      return new WholeQueryVerdict(this, detector, certifier, question, fit, options).verdict();
     }
     Budget budget =
         new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
@@ -132,15 +133,23 @@ public final class Checker {
     Verdict verdict = publish(question, decision, warnings(fit, decision), budget, options);
     if (explained && verdict.status() == Status.HELD && decision instanceof Decision.Held held) {
       long start = nanoTime.getAsLong();
+      WitnessExplainer explainer = explainer(question, held.tuple(), options.safePoint());
+      Verdict complete = explainer.complete(verdict, question, certifier);
       return withReplay(
-              explainer(question, held.tuple(), options.safePoint())
-                  .complete(verdict, question, certifier),
-              question,
-              options)
+              new StatedCause(question, explainer, List.of()).addTo(complete), question, options)
           .withStats(verdict.stats())
           .withStat("reason_millis", millisSince(start));
     }
-    return verdict;
+    return explained ? withCause(verdict, question, List.of(), options) : verdict;
+  }
+
+  /** {@code binding} is that of a leading {@code for}, if the query has one. */
+  Verdict withCause(
+      Verdict verdict, Question question, List<BoundMember> binding, CheckOptions options) {
+    return verdict.isUnexpected()
+        ? new StatedCause(question, explainer(question, options.safePoint()), binding)
+            .addTo(verdict)
+        : verdict;
   }
 
   /** With proofs, the witness of a {@code possibly} or a peak gets a schedule that passes it. */

@@ -85,21 +85,15 @@ record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions,
    */
   String key() {
     Messages messages = trace.messages();
-    Optional<String> received =
-        messages
-            .receivedBy(event)
-            .mapToObj(descriptions::kindOf)
-            .flatMap(Optional::stream)
-            .findFirst();
     Stream<String> sent =
         decidingMessages(messages::sendEvent)
             .mapToObj(descriptions::kindOf)
             .flatMap(Optional::stream);
     return (duplicate().isPresent() ? "duplicate " : "")
-        + descriptions.labelOf(event).or(() -> received).orElse("an event")
+        + descriptions.sortOf(event)
         + listed(" sending ", sent)
         + listed(" changing ", changes().map(ValueHistory::name))
-        + descriptions.roleOf(process()).map(role -> " on " + role).orElse("");
+        + descriptions.onRole(event);
   }
 
   private static String listed(String verb, Stream<String> names) {

@@ -35,14 +35,28 @@ final class EventDescriptions {
             .orElse(null);
   }
 
-  /** The process's first value of the variable "role". */
-  Optional<String> roleOf(int process) {
+  /** As in {@code on leader}, by the variable "role" after the event; empty if there is none. */
+  String onRole(int event) {
     Variable role = trace.variables().get("role");
-    return role == null
-            || role.type() != ValueType.STRING
-            || role.first(process) == role.first(process + 1)
-        ? Optional.empty()
-        : words(role.value(role.first(process)));
+    return role == null || role.type() != ValueType.STRING
+        ? ""
+        : words(role.valueAt(trace.events().processOf(event), trace.events().numberOf(event)))
+            .map(it -> " on " + it)
+            .orElse("");
+  }
+
+  /** Its label or, without one, the kind of message that it receives. */
+  String sortOf(int event) {
+    return labelOf(event)
+        .or(
+            () ->
+                trace
+                    .messages()
+                    .receivedBy(event)
+                    .mapToObj(this::kindOf)
+                    .flatMap(Optional::stream)
+                    .findFirst())
+        .orElse("an event");
   }
 
   /** The message's value of the commonest string field whose name ends in "kind" or the like. */

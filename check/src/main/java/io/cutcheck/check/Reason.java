@@ -122,6 +122,10 @@ public record Reason(
     this(key, sentences, culprit, bindings, values, messages, leadUp, Optional.empty());
   }
 
+  Reason withKey(String stated) {
+    return new Reason(stated, sentences, culprit, bindings, values, messages, leadUp, path);
+  }
+
   /** The question must fit the run, and its predicate be true at the cut. */
   public static Reason of(Trace trace, Question question, int[] witness) {
     return new Checker(trace).explainer(question, SafePoint.ON_INTERRUPT).reasonAt(witness);

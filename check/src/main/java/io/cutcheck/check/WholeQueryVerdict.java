@@ -17,6 +17,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.witness.CutEvaluator;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * to its verdict.
  */
 record WholeQueryVerdict(
+    Checker checker,
     SkewAwareDetector detector,
     Certifier certifier,
     Question question,
@@ -75,15 +77,17 @@ record WholeQueryVerdict(
               ? verdict.withDetail(Verifier.PROOF, certificate.proof())
               : verdict;
     }
-    if (!answer.binding().isEmpty()) {
-      return verdict.withDetail(Verifier.BINDINGS, described(answer.binding()));
+    List<CutEvaluator.BoundMember> binding = membersOf(answer.binding());
+    if (!binding.isEmpty()) {
+      verdict = verdict.withDetail(Verifier.BINDINGS, described(binding));
+    } else if (verdict.isUnexpected() && answer.anomaly().isPresent()) {
+      verdict =
+          verdict.withDetail(
+              Reason.DETAIL,
+              new AnomalyReason(trace, question, answer.anomaly().get())
+                  .about(outcome.anyWitness().orElseThrow().key().orElseThrow()));
     }
-    return verdict.isUnexpected() && answer.anomaly().isPresent()
-        ? verdict.withDetail(
-            Reason.DETAIL,
-            new AnomalyReason(trace, question, answer.anomaly().get())
-                .about(outcome.anyWitness().orElseThrow().key().orElseThrow()))
-        : verdict;
+    return checker.withCause(verdict, question, binding, options);
   }
 
   private static Outcome withoutSchedules(Outcome outcome) {
@@ -93,9 +97,19 @@ record WholeQueryVerdict(
   }
 
   /** As a reason has them. */
-  private Json described(List<Binding> binding) {
+  private Json described(List<CutEvaluator.BoundMember> binding) {
+    var facts = new DecidingFacts(certifier.trace(), certifier.trace().events().fullCut());
+    binding.forEach(facts::addBinding);
+    return new AvoidableBinding(facts.bindings());
+  }
+
+  /** What the names of a leading {@code for} stand for at the full cut. */
+  private List<CutEvaluator.BoundMember> membersOf(List<Binding> binding) {
+    if (binding.isEmpty()) {
+      return List.of();
+    }
     int[] end = certifier.trace().events().fullCut();
-    DecidingFacts facts = new DecidingFacts(certifier.trace(), end);
+    List<CutEvaluator.BoundMember> names = new ArrayList<>();
     Iterator<Binding> members = binding.iterator();
     for (Expr.Clause clause :
         ((Tabular.ForEach) question.query().predicate()).bindings().clauses()) {
@@ -104,7 +118,7 @@ record WholeQueryVerdict(
               || clause.domain() instanceof Expr.Domain.ProcessPairs;
       for (String name : clause.domain().names()) {
         Binding next = members.next();
-        facts.addBinding(
+        names.add(
             new CutEvaluator.BoundMember(
                 name,
                 clause.domain(),
@@ -112,6 +126,6 @@ record WholeQueryVerdict(
                 isCurrent ? end[next.member()] : next.state()));
       }
     }
-    return new AvoidableBinding(facts.bindings());
+    return names;
   }
 }

@@ -2,8 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
-import io.cutcheck.query.Verdict;
-import io.cutcheck.view.digest.VerdictSummary;
+import io.cutcheck.view.digest.RunFingerprints;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -27,15 +26,8 @@ final class ExitTally {
   void add(RunResult result, boolean strict) {
     ExitCode.allOf(result, strict).forEach(codes::add);
     if (result instanceof Report report) {
-      report.verdicts().stream()
-          .filter(Verdict::isUnexpected)
-          .map(ExitTally::fingerprint)
-          .forEach(failures::add);
+      failures.addAll(RunFingerprints.of(report).values());
     }
-  }
-
-  static Fingerprint fingerprint(Verdict verdict) {
-    return new Fingerprint(verdict.name(), VerdictSummary.of(verdict).key());
   }
 
   /**

@@ -10,6 +10,8 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.view.digest.RunFingerprints;
+import io.cutcheck.view.issues.Fingerprint;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -74,7 +77,10 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
           cases.add(
               JUnitCase.of(result.run(), "logs", code, "warnings", report.warnings()).from(origin));
         }
-        report.verdicts().forEach(verdict -> cases.add(caseOf(result.run(), verdict).from(origin)));
+        Map<String, Fingerprint> prints = RunFingerprints.of(report);
+        for (Verdict verdict : report.verdicts()) {
+          cases.add(caseOf(result.run(), verdict, prints.get(verdict.name())).from(origin));
+        }
       }
     }
   }
@@ -101,7 +107,8 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
     shortfall = answer.shortfall();
   }
 
-  private JUnitCase caseOf(String run, Verdict verdict) {
+  /** The fingerprint is null unless the verdict has failed. */
+  private JUnitCase caseOf(String run, Verdict verdict, Fingerprint print) {
     List<String> text = new ArrayList<>(VerdictText.of(verdict, LogExcerpts.NONE));
     verdict.warnings().forEach(warning -> text.add("warning: " + warning));
     if (verdict.status() == Status.MEASURED) {
@@ -117,7 +124,7 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
         ExitCode.of(verdict, strict),
         VerdictText.status(verdict) + ", expected " + verdict.expect().word(),
         text,
-        verdict.isUnexpected() ? ExitTally.fingerprint(verdict) : null,
+        print,
         strict && ExitCode.isDoubted(verdict) ? ExitCode.INVALID : ExitCode.OK,
         null);
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cli;
 import io.cutcheck.check.AvoidableBinding;
 import io.cutcheck.check.Reason;
 import io.cutcheck.check.diagnosis.Diagnosis;
+import io.cutcheck.query.Cause;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Verdict;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class VerdictText {
     verdict.text("description").ifPresent(lines::add);
     verdict.text("owner").ifPresent(owner -> lines.add("owner: " + owner));
     lines.addAll(outcome(verdict, excerpts));
+    verdict.text(Cause.DETAIL).ifPresent(cause -> lines.add("cause: " + cause));
     verdict.text("restored").ifPresent(note -> lines.add("restored: " + note));
     Diagnosis.in(verdict)
         .ifPresent(

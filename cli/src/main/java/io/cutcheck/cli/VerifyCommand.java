@@ -52,7 +52,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--suite",
       paramLabel = "FILE",
-      description = "The suite that the report must answer in full. Its \"unset\" is then known.")
+      description = "The suite that the report must answer in full, as it words each question.")
   private Path suite;
 
   @Mixin private SuiteOverrideOptions suiteOptions;

@@ -182,11 +182,12 @@ class VerifyCommandTest {
   }
 
   @Test
-  void onlyTheSuiteShowsThatANameMayBeUnset() throws IOException {
+  void beforeVersion4OnlyTheSuiteShowedThatANameMayBeUnset() throws IOException {
     Path run = runOfOneEvent();
     String question = "[q]\nquery = 'possibly any(p.y for p in procs)'\n";
     Path suite = Files.writeString(run.resolve("suite.toml"), question + "unset = { y = false }");
-    String report = report(run, "--proofs");
+    assertThat(verify(run, report(run, "--proofs"), "--strict").exit()).isZero();
+    String report = asOfVersion3(report(run, "--proofs"));
     assertThat(verify(run, report).out()).contains("confirmed in part");
     assertThat(verify(run, report, "--strict", "--suite=" + suite).exit()).isZero();
     Files.writeString(suite, question);
@@ -199,7 +200,8 @@ class VerifyCommandTest {
     Files.writeString(run.resolve("n1.jsonl"), "{\"set\":{\"m\":{\"0\":true}}}");
     String question = "[q]\nquery = 'possibly any(p.m[p.key] for p in procs)'\n";
     Path suite = Files.writeString(run.resolve("suite.toml"), question + "unset = { key = '' }");
-    String report = report(run);
+    assertThat(verify(run, report(run), "--strict").exit()).isZero();
+    String report = asOfVersion3(report(run));
     assertThat(verify(run, report).out()).contains("not confirmed", "give --suite");
     assertThat(verify(run, report).exit()).isZero();
     assertThat(verify(run, report, "--strict").exit()).isNotZero();
@@ -219,7 +221,14 @@ class VerifyCommandTest {
 
     String forged = sound.replace("p.m[p.key]", "p.m[p.key] or true");
 
-    assertThat(verify(run, forged).exit()).isEqualTo(3);
+    assertThat(verify(run, forged).exit()).isOne();
+    assertThat(verify(run, asOfVersion3(forged)).exit()).isEqualTo(3);
+  }
+
+  private static String asOfVersion3(String report) {
+    return report
+        .replace("\"engine\":\"" + Report.ENGINE, "\"engine\":\"3.1")
+        .replaceAll("\"unset\":\\{[^}]*},", "");
   }
 
   @Test
@@ -252,7 +261,7 @@ class VerifyCommandTest {
     assertThat(verify(run, report, "--strict").exit()).isZero();
     assertThat(verify(run, report.replace(written, edited)).out()).contains("REFUSED");
     String renamed = report.replace("> cap", "> other");
-    assertThat(verify(run, renamed).out()).contains("give --suite");
+    assertThat(verify(run, renamed).out()).contains("as expanded");
     assertThat(verify(run, renamed, "--suite=" + suite).out()).contains("REFUSED");
   }
 

@@ -123,6 +123,22 @@ final class Expander {
             new SourceMap(frame, definitions, expander.origins, expander.uses, expander.used));
   }
 
+  /** An expression in which these names are bound, as an expanded query spells them. */
+  static Expansion expandUnder(List<String> bound, String expression, Definitions definitions) {
+    Expander expander = new Expander(definitions, true);
+    Scope scope = null;
+    for (String spelling : bound) {
+      String stem = spelling.replaceFirst("_[0-9]+$", "");
+      scope = new Scope(expander.isReserved(stem) ? stem : spelling, spelling, null, scope);
+    }
+    expander.spellings.addAll(bound);
+    Frame frame = new Frame(expression, new Span(0, expression.length()), null, null, null);
+    TokenCursor tokens = new TokenCursor(Lexer.split(expression));
+    expander.write(new Stretch(tokens, 0, tokens.end(), frame, scope));
+    var source = new SourceMap(frame, definitions, expander.origins, expander.uses, expander.used);
+    return new Expansion(expander.text.toString(), source);
+  }
+
   /**
    * Whether some parameters and definitions make one text of the other. Each use of one becomes a
    * single token or a single bracket, and all else stays.

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.stream.Collectors;
 
 /** Something that can stream itself as one JSON value. */
 @FunctionalInterface
@@ -55,6 +57,10 @@ public interface Json {
 
   static Json string(String text) {
     return new Raw(quote(text));
+  }
+
+  static Json strings(Collection<String> texts) {
+    return new Raw(texts.stream().map(Json::quote).collect(Collectors.joining(",", "[", "]")));
   }
 
   /** A value that is already JSON. */

@@ -32,9 +32,7 @@ public final class Queries {
   /** Errors point into the text as it is written. */
   static Query parse(String written, Definitions definitions) {
     if (written.length() > MAX_LENGTH) {
-      throw new QueryError(
-          "the query is longer than " + MAX_LENGTH + " characters",
-          new Span(MAX_LENGTH, MAX_LENGTH + 1));
+      throw tooLong();
     }
     Expander.Expansion expansion = Expander.expand(written, definitions);
     try {
@@ -50,7 +48,7 @@ public final class Queries {
       if (tokens.peek().kind() != Token.Kind.END) {
         throw tokens.unexpected("an operator or the end of the query");
       }
-      requireSmall(predicate, 0, (long) MOST_PARTS_A_TOKEN * tokens.end());
+      requireSmall(predicate, tokens);
       var contradictions = new SelfContradictions(predicate, expansion.source());
       return new Query(
           expansion.text(),
@@ -93,6 +91,10 @@ public final class Queries {
     return FIRST_WORDS.stream().anyMatch(token::is);
   }
 
+  static void requireSmall(Expr expr, TokenCursor tokens) {
+    requireSmall(expr, 0, (long) MOST_PARTS_A_TOKEN * tokens.end());
+  }
+
   /**
    * Each clause of an aggregate counts as a level, since it is a loop of its own. Returns how many
    * of the allowed parts are left.
@@ -111,6 +113,12 @@ public final class Queries {
       left = requireSmall(child, inside, left);
     }
     return left;
+  }
+
+  static QueryError tooLong() {
+    return new QueryError(
+        "the query is longer than " + MAX_LENGTH + " characters",
+        new Span(MAX_LENGTH, MAX_LENGTH + 1));
   }
 
   static QueryError tooDeep(Span span) {

@@ -1,6 +1,7 @@
 package io.cutcheck.query;
 
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * A parsed query. Whether it fits a given run is a separate question.
@@ -49,6 +50,11 @@ public record Query(
     return marks.timed().isEmpty()
         ? this
         : asking(modality, marks.withTimed(predicate, skew.isBounded()));
+  }
+
+  Query withBareMinAllowed() {
+    var lenient = new QueryMarks(marks.timed(), Optional.empty());
+    return new Query(text, modality, predicate, source, contradictions, lenient, prepared);
   }
 
   /** Another question, made from this one's expressions. */

@@ -3,7 +3,9 @@ package io.cutcheck.query;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -11,6 +13,7 @@ import java.util.TreeMap;
  *
  * @param budget the search's limit in steps, where the suite gives one
  * @param unset the variables and fields that a healthy run may lack, with their types
+ * @param unseen the strings that a healthy run may lack
  * @param skew the nearest setting: the query's own, the command line's or the suite's
  */
 public record Question(
@@ -19,16 +22,23 @@ public record Question(
     Expectation expect,
     OptionalLong budget,
     Map<String, UnsetType> unset,
+    Set<String> unseen,
     ClockSkew skew,
     Notes notes) {
   /**
-   * What a suite says of a question for people, none of which bears on its verdicts. A text that it
-   * does not give is empty.
+   * What a suite says of a question that bears on no verdict's status. A text that it does not give
+   * is empty.
    *
    * @param failsOn the runs on which the question must fail
+   * @param followsFrom the questions whose failures explain this one's
    */
-  public record Notes(String description, String owner, List<Path> failsOn) {
-    static final Notes NONE = new Notes("", "", List.of());
+  public record Notes(
+      String description,
+      String owner,
+      List<Path> failsOn,
+      Optional<Cause> cause,
+      List<String> followsFrom) {
+    static final Notes NONE = new Notes("", "", List.of(), Optional.empty(), List.of());
 
     /** The texts that it has, by their keys in a suite and in a verdict. */
     Map<String, String> texts() {
@@ -44,13 +54,21 @@ public record Question(
   public Question {
     query = query.under(skew);
     unset = Map.copyOf(unset);
+    unseen = Set.copyOf(unseen);
   }
 
   /** A question with every default. */
   public static Question of(String name, Query query) {
     Expectation usual = Expectation.suiting(query).getFirst();
     return new Question(
-        name, query, usual, OptionalLong.empty(), Map.of(), ClockSkew.UNBOUNDED, Notes.NONE);
+        name,
+        query,
+        usual,
+        OptionalLong.empty(),
+        Map.of(),
+        Set.of(),
+        ClockSkew.UNBOUNDED,
+        Notes.NONE);
   }
 
   /**
@@ -63,22 +81,41 @@ public record Question(
   }
 
   public Question withQuery(Query newQuery) {
-    return new Question(name, newQuery, expect, budget, unset, skew, notes);
+    return new Question(name, newQuery, expect, budget, unset, unseen, skew, notes);
   }
 
   public Question withExpect(Expectation newExpect) {
-    return new Question(name, query, newExpect, budget, unset, skew, notes);
+    return new Question(name, query, newExpect, budget, unset, unseen, skew, notes);
   }
 
   public Question withBudget(long steps) {
-    return new Question(name, query, expect, OptionalLong.of(steps), unset, skew, notes);
+    return new Question(name, query, expect, OptionalLong.of(steps), unset, unseen, skew, notes);
   }
 
   public Question withUnset(Map<String, UnsetType> newUnset) {
-    return new Question(name, query, expect, budget, newUnset, skew, notes);
+    return new Question(name, query, expect, budget, newUnset, unseen, skew, notes);
   }
 
   public Question withSkew(ClockSkew newSkew) {
-    return new Question(name, query, expect, budget, unset, newSkew, notes);
+    return new Question(name, query, expect, budget, unset, unseen, newSkew, notes);
+  }
+
+  public Question withUnseen(Set<String> strings) {
+    return new Question(name, query, expect, budget, unset, strings, skew, notes);
+  }
+
+  /** For a suite that keeps only some of its questions. */
+  Question followingOnly(Set<String> kept) {
+    List<String> leaders = Lists.filter(notes.followsFrom, kept::contains);
+    var fewer = new Notes(notes.description, notes.owner, notes.failsOn, notes.cause, leaders);
+    return new Question(name, query, expect, budget, unset, unseen, skew, fewer);
+  }
+
+  /**
+   * As the engines before 4.0 read it, whose final verdicts stay: a {@code min} without {@code
+   * default=} is 0 over nothing.
+   */
+  public Question asDecidedEarlier() {
+    return withQuery(query.withBareMinAllowed());
   }
 }

@@ -5,25 +5,31 @@ import io.cutcheck.trace.ValueType;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The table of one question in a suite's file. */
 record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   private static final List<String> KEYS =
-      List.of("query", "expect", "budget", "unset", "skew", "description", "owner", "fails_on");
+      List.of(
+          "query expect budget unset unseen skew description owner fails_on cause follows_from"
+              .split(" "));
 
   /** Every verdict carries them. */
   private static final int LONGEST_NOTE = 10_000;
 
   /** What a file's top level says of all its questions. A stored suite's path is null. */
-  record FileSettings(Path path, Map<String, UnsetType> unset, Optional<ClockSkew> skew) {
+  record FileSettings(
+      Path path, Map<String, UnsetType> unset, Set<String> unseen, Optional<ClockSkew> skew) {
     static FileSettings of(Map<String, Object> top, Path path) throws SuiteError {
       QuestionTable table = new QuestionTable("the suite", top, null);
-      return new FileSettings(path, Map.copyOf(table.unset()), table.skew());
+      return new FileSettings(
+          path, Map.copyOf(table.unset()), Set.copyOf(table.strings("unseen")), table.skew());
     }
   }
 
@@ -34,7 +40,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     throw new SuiteError(
         name
             + ": must be a table: write [name], and under it query = 'possibly ...'"
-            + SpellingHint.among(name, List.of("include", "unset", "skew", "reproduce")));
+            + SpellingHint.among(name, List.of("include", "unset", "unseen", "skew", "reproduce")));
   }
 
   /** It has no bound yet: see {@link #skew(Optional)}. */
@@ -63,8 +69,13 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
       unset = new HashMap<>(unset);
       unset.putAll(unset());
     }
+    Set<String> unseen = file.unseen();
+    if (keys.containsKey("unseen")) {
+      unseen = new HashSet<>(unseen);
+      unseen.addAll(strings("unseen"));
+    }
     return new Question(
-        name, query, expect(query), budget(), unset, ClockSkew.UNBOUNDED, notes(query));
+        name, query, expect(query), budget(), unset, unseen, ClockSkew.UNBOUNDED, notes(query));
   }
 
   /** The nearest setting: the table's, the command line's or its file's. */
@@ -75,7 +86,9 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   /** How many things this table's question keeps that are not written in the table. */
   long parts(Question question) {
     return question.query().source().parts()
-        + (keys.containsKey("unset") ? file.unset().size() : 0L);
+        + (keys.containsKey("unset") ? file.unset().size() : 0L)
+        + (keys.containsKey("unseen") ? file.unseen().size() : 0L)
+        + question.notes().cause().map(Cause::parts).orElse(0L);
   }
 
   private Expectation expect(Query query) throws SuiteError {
@@ -112,7 +125,31 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
       require(
           string(key).length() <= LONGEST_NOTE, key + " may have " + LONGEST_NOTE + " characters");
     }
-    return new Question.Notes(string("description"), string("owner"), failsOn);
+    List<String> leaders = strings(Consequences.KEY);
+    require(
+        !keys.containsKey("cause") && leaders.isEmpty() || !query.modality().isPeak(),
+        "a peak never fails, so it can have no cause and no follows_from");
+    return new Question.Notes(
+        string("description"), string("owner"), failsOn, cause(query), leaders);
+  }
+
+  private Optional<Cause> cause(Query query) throws SuiteError {
+    if (!keys.containsKey("cause")) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(Cause.parse(string("cause"), query, !expect(query).isMetBy(Status.HELD)));
+    } catch (QueryError e) {
+      throw SuiteError.at(name + ": cause", e, string("cause"));
+    }
+  }
+
+  private List<String> strings(String key) throws SuiteError {
+    Object value = keys.getOrDefault(key, List.of());
+    require(
+        value instanceof List<?> items && items.stream().allMatch(String.class::isInstance),
+        key + " must be a list of strings, as in [\"a\", \"b\"]");
+    return ((List<?>) value).stream().map(String.class::cast).distinct().toList();
   }
 
   private Map<String, UnsetType> unset() throws SuiteError {

@@ -57,6 +57,13 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
     set(toml, "query", question.query().written());
     set(toml, "expect", question.expect().word());
     question.notes().texts().forEach((key, text) -> set(toml, key, text));
+    question.notes().cause().ifPresent(cause -> set(toml, "cause", cause.written()));
+    if (!question.notes().followsFrom().isEmpty()) {
+      set(toml, Consequences.KEY, question.notes().followsFrom());
+    }
+    if (!question.unseen().isEmpty()) {
+      set(toml, "unseen", question.unseen().stream().sorted().toList());
+    }
     question.budget().ifPresent(steps -> set(toml, "budget", steps));
     // As a float, since TOML's integers end at 64 bits.
     question

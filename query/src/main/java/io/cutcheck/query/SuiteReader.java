@@ -105,6 +105,7 @@ public final class SuiteReader {
                 .formatted(mostParts));
       }
       expanded += questions.getLast().query().text().length();
+      expanded += questions.getLast().notes().cause().map(Cause::length).orElse(0L);
       if (expanded > Suite.MAX_LENGTH) {
         throw new SuiteError("the suite expands to more than " + Suite.MAX_LENGTH + " characters");
       }
@@ -112,6 +113,7 @@ public final class SuiteReader {
     if (questions.isEmpty()) {
       throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
     }
+    Consequences.requireSound(questions);
     if (!stored) {
       UnusedDefinitions.requireSound(shared, questions);
     }
@@ -166,11 +168,14 @@ public final class SuiteReader {
                 .formatted(glob.pattern(), SpellingHint.among(glob.pattern(), entries.keySet())));
       }
     }
+    if (overrides.only().isEmpty()) {
+      return all;
+    }
+    Set<String> kept = new HashSet<>(entries.keySet());
+    kept.removeIf(name -> overrides.only().stream().noneMatch(glob -> glob.matches(name)));
     return all.stream()
-        .filter(
-            question ->
-                overrides.only().isEmpty()
-                    || overrides.only().stream().anyMatch(glob -> glob.matches(question.name())))
+        .filter(question -> kept.contains(question.name()))
+        .map(question -> question.followingOnly(kept))
         .toList();
   }
 
@@ -181,7 +186,8 @@ public final class SuiteReader {
     }
     Map<String, Object> top = new LinkedHashMap<>(Toml.parse(toml).entries());
     Map<String, Object> settings = new HashMap<>();
-    for (String key : List.of("include", "params", "define", "unset", "skew", "reproduce")) {
+    for (String key :
+        List.of("include", "params", "define", "unset", "unseen", "skew", "reproduce")) {
       if (top.containsKey(key)
           && !(top.get(key) instanceof Table table && table.entries().containsKey("query"))) {
         settings.put(key, top.remove(key));

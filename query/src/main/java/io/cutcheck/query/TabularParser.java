@@ -205,7 +205,7 @@ final class TabularParser {
         kind, List.of(key), List.copyOf(values), List.copyOf(times), tokens.since(start));
   }
 
-  private Tabular.NodeExpr node() {
+  Tabular.NodeExpr node() {
     int parentheses = openTuple();
     if (parentheses == 0) {
       return new Tabular.NodeExpr(List.of(operators.expression()), false);

@@ -1,6 +1,8 @@
 package io.cutcheck.query;
 
 import io.cutcheck.trace.ValueType;
+import java.io.IOException;
+import java.util.Arrays;
 
 /**
  * The type that a suite's {@code unset} declares for a name that a healthy run may lack.
@@ -15,13 +17,37 @@ public record UnsetType(ValueType value, ValueType key) {
 
   /** As a suite declares it. */
   String sample() {
-    String zero =
-        switch (value) {
-          case INTEGER -> "0";
-          case BOOLEAN -> "false";
-          case STRING -> "\"\"";
-        };
-    return hasKeys() ? "{ %s = %s }".formatted(key == ValueType.INTEGER ? "0" : "k0", zero) : zero;
+    return hasKeys() ? "{ %s = %s }".formatted(sampleKey(), zero()) : zero();
+  }
+
+  /** The same in JSON. */
+  String jsonSample() {
+    return hasKeys() ? "{\"%s\":%s}".formatted(sampleKey(), zero()) : zero();
+  }
+
+  /** Reads what {@link #jsonSample} wrote. */
+  static UnsetType readSample(JsonReader json) throws IOException {
+    String sample = json.raw().text().replaceAll("\\s", "");
+    for (ValueType value : ValueType.values()) {
+      for (ValueType key : Arrays.asList(null, ValueType.INTEGER, ValueType.STRING)) {
+        if (new UnsetType(value, key).jsonSample().equals(sample)) {
+          return new UnsetType(value, key);
+        }
+      }
+    }
+    throw json.error("unset gives each name its type's zero");
+  }
+
+  private String sampleKey() {
+    return key == ValueType.INTEGER ? "0" : "k0";
+  }
+
+  private String zero() {
+    return switch (value) {
+      case INTEGER -> "0";
+      case BOOLEAN -> "false";
+      case STRING -> "\"\"";
+    };
   }
 
   public boolean hasKeys() {

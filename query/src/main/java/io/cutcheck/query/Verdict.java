@@ -47,6 +47,12 @@ public record Verdict(
       details.put(EXPANDED, Json.string(query.text()));
     }
     question.notes().texts().forEach((key, text) -> details.put(key, Json.string(text)));
+    if (!question.notes().followsFrom().isEmpty()) {
+      details.put(Consequences.KEY, Json.strings(question.notes().followsFrom()));
+    }
+    if (outcome.status().isFinal() && outcome.status() != Status.INVALID) {
+      details.putAll(DeclaredAbsences.of(question).details());
+    }
     return new Verdict(
         question.name(),
         query.written(),
@@ -94,6 +100,22 @@ public record Verdict(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The questions whose failures explain this one's. */
+  public List<String> followsFrom() {
+    try {
+      return details.get(Consequences.KEY) instanceof Json names
+          ? JsonReader.parse(names.toBytes(), json -> json.list(JsonReader::string))
+          : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Verdict withWarning(String warning) {
+    List<String> more = Lists.concat(warnings, List.of(warning));
+    return new Verdict(name, query, expect, skew, outcome, more, details, stats);
   }
 
   public Verdict withDetail(String key, Json value) {

@@ -1,9 +1,11 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.DeclaredAbsences;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Tabular;
@@ -12,6 +14,8 @@ import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -33,9 +37,16 @@ final class QueryValidator {
   private final Fitter fitter;
   private final Verifier verifier;
   private final Optional<Suite> suite;
+  private final Optional<ReportVerifier.Engine> engine;
   private final boolean isOfThisEngine;
 
-  QueryValidator(Trace trace, Verifier verifier, Optional<Suite> suite, boolean isOfThisEngine) {
+  QueryValidator(
+      Trace trace,
+      Verifier verifier,
+      Optional<Suite> suite,
+      Optional<ReportVerifier.Engine> engine,
+      boolean isOfThisEngine) {
+    this.engine = engine;
     this.verifier = verifier;
     this.isOfThisEngine = isOfThisEngine;
     this.fitter = new Fitter(trace);
@@ -73,11 +84,29 @@ final class QueryValidator {
     if (fit.error().isPresent()) {
       return fit.error().map(error -> excuse(error).orElse(invalid(error)));
     }
-    // Which warnings are due depends on the engine, and on what the suite declares unset.
-    return asked.isPresent() && verdict.warnings().isEmpty() && !fit.warnings().isEmpty()
-        ? Optional.of(
-            lacking("a warning that its query earns on this run: " + fit.warnings().getFirst()))
-        : Optional.empty();
+    return missingWarning(question, fit, verdict)
+        .map(warning -> lacking("a warning that its query earns on this run: " + warning));
+  }
+
+  /** Some warnings take the engine, which gives them all on the work that any budget allows. */
+  private Optional<String> missingWarning(Question question, Fit fit, Verdict verdict) {
+    List<String> due =
+        new ArrayList<>(
+            engine
+                .map(it -> it.decideWithLeastBudget(question.withBudget(0)).warnings())
+                .orElse(fit.warnings()));
+    boolean isAsWritten = question.query().written().equals(verdict.query());
+    if (!isAsWritten) {
+      // Two parameters may have one value.
+      due.removeAll(question.query().contradictions().warnings());
+    }
+    // A warning quotes the query as it was written, so only then can its text be compared.
+    if (isAsWritten && isOfThisEngine && engine.isPresent()) {
+      due.removeAll(verdict.warnings());
+    } else if (!verdict.warnings().isEmpty()) {
+      due.clear();
+    }
+    return due.stream().findFirst();
   }
 
   /** Another engine may not have known the warning, but anyone can edit the engine's name. */
@@ -93,9 +122,20 @@ final class QueryValidator {
    * @throws QueryError if the verdict's query is none
    */
   Question questionOf(Verdict verdict) {
-    return askedIn(suite, verdict)
-        .orElseGet(() -> Question.of(verdict.name(), Queries.parse(verdict.expanded())))
-        .withSkew(verdict.skew());
+    Question question =
+        askedIn(suite, verdict).orElseGet(() -> shownBy(verdict)).withSkew(verdict.skew());
+    return isOfThisEngine || verdict.status() == Status.INVALID
+        ? question
+        : question.asDecidedEarlier();
+  }
+
+  private static Question shownBy(Verdict verdict) {
+    Question bare = Question.of(verdict.name(), Queries.parse(verdict.expanded()));
+    try {
+      return DeclaredAbsences.in(verdict).appliedTo(bare);
+    } catch (IOException e) {
+      throw new QueryError("its unset or unseen is unreadable: " + e.getMessage(), new Span(0, 0));
+    }
   }
 
   private boolean mayHaveInvalidOperations(Question question) {
@@ -135,10 +175,10 @@ final class QueryValidator {
         .findFirst();
   }
 
-  /** A report does not show what its suite declares unset. */
+  /** Before 4.0 a verdict did not say what its suite declares unset. */
   private Optional<Finding> excuse(QueryError error) {
     Matcher unknown = UNKNOWN_NAME.matcher(error.getMessage());
-    return suite.isEmpty() && unknown.lookingAt()
+    return suite.isEmpty() && !isOfThisEngine && unknown.lookingAt()
         ? Optional.of(
             Finding.inPart(
                 "the run has no %s; taken on trust that the suite declares it unset, and that"

@@ -8,7 +8,6 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
-import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
@@ -24,7 +23,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -167,15 +165,20 @@ public record ReportVerifier(
           REPORT, Finding.refused("\"sealed\" is " + trace.sealed() + " of these logs"));
     }
     Verifier verifier = new Verifier(run, Math.max(Verifier.STEPS, budget));
-    var validator = new QueryValidator(trace, verifier, suite, isOfThisEngine);
+    Optional<Engine> decider = engine.map(it -> it.apply(trace));
+    var validator = new QueryValidator(trace, verifier, suite, decider, isOfThisEngine);
     if (report.isFinal() && report.warnings().isEmpty() && !trace.sealed()) {
       findings.accept(REPORT, validator.lacking("the warning that the run is not sealed"));
     }
     if (report.isFinal() && !report.warnings().containsAll(StoredDoubts.of(trace))) {
       findings.accept(REPORT, validator.lacking("a doubt that is stored with the run"));
     }
-    Function<Verdict, Finding> checker = it -> verifier.verify(it, report.proofs(), unsetOf(it));
-    Optional<SecondOpinion> second = engine.map(it -> new SecondOpinion(it.apply(trace), checker));
+    Function<Verdict, Finding> checker =
+        it ->
+            QueryValidator.askedIn(suite, it)
+                .map(asked -> verifier.verify(it, report.proofs(), asked.unset()))
+                .orElseGet(() -> verifier.verify(it, report.proofs()));
+    Optional<SecondOpinion> second = decider.map(it -> new SecondOpinion(it, checker));
     Set<String> answered = new HashSet<>();
     for (Verdict verdict : report.verdicts()) {
       Optional<Finding> objection =
@@ -210,8 +213,7 @@ public record ReportVerifier(
                 : Finding.unsupported(note);
       }
       if (suite.isEmpty() && !finding.isRefused() && !verdict.query().equals(verdict.expanded())) {
-        String note = " (as expanded; give --suite to check its parameters and definitions)";
-        finding = new Finding(finding.level(), finding.note() + note);
+        finding = new Finding(finding.level(), finding.note() + " (as expanded)");
       }
       findings.accept(
           verdict.name(),
@@ -232,13 +234,9 @@ public record ReportVerifier(
         && Queries.parse(verdict.expanded()).modality() != Modality.DEFINITELY;
   }
 
-  /** An objection that is no refusal says that the run lacks a name, and no suite was given. */
+  /** Before 4.0 a verdict did not say what its suite declares unset. */
   private static boolean restsOnUnknownType(Verdict verdict, Optional<Finding> objection, Run run) {
     return objection.filter(it -> !it.isRefused()).isPresent()
         && UnsetKeys.matterTo(Queries.parse(verdict.expanded()).predicate(), run);
-  }
-
-  private Map<String, UnsetType> unsetOf(Verdict verdict) {
-    return QueryValidator.askedIn(suite, verdict).map(Question::unset).orElse(Map.of());
   }
 }

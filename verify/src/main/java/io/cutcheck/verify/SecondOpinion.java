@@ -19,7 +19,7 @@ record SecondOpinion(ReportVerifier.Engine engine, Function<Verdict, Finding> ch
   Finding of(Question question, Verdict verdict, Finding open) {
     Verdict again = engine.decide(question, open.level() == Finding.Level.UNDECIDED);
     if (again.outcome() instanceof Outcome.Invalid) {
-      // Only the suite says what is unset.
+      // Before 4.0, only the suite said what is unset.
       return open.level() == Finding.Level.UNDECIDED || !verdict.status().isDecided()
           ? open
           : Finding.unsupported(open.note() + "; give --suite");

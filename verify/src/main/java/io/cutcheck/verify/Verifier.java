@@ -1,6 +1,7 @@
 package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.DeclaredAbsences;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -156,7 +157,11 @@ public final class Verifier {
    * @param withProofs whether its report was made with proofs, so that none may be missing
    */
   public Finding verify(Verdict verdict, boolean withProofs) {
-    return verify(verdict, withProofs, Map.of());
+    try {
+      return verify(verdict, withProofs, DeclaredAbsences.in(verdict).unset());
+    } catch (IOException e) {
+      return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
+    }
   }
 
   /** The same, knowing what the verdict's suite declares unset. */

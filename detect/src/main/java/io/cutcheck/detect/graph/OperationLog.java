@@ -21,9 +21,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The operations of a {@code not linearizable}, as the join lists them at the full cut. Values are
@@ -60,6 +62,7 @@ final class OperationLog {
   private final IntArrayList nodeOfKey = new IntArrayList();
   private final List<Long2IntOpenHashMap> valuesOfKey = new ArrayList<>();
   private final LongArrayList contents = new LongArrayList();
+  private final boolean hasSkew;
   private boolean areText;
 
   /**
@@ -72,6 +75,7 @@ final class OperationLog {
     this.nodes = new NodeTable(new StringCodes(trace));
     this.states = context.times(nodes.codes());
     int[] end = context.order().greatest();
+    this.hasSkew = end.length > trace.processNames().size();
     for (Expr.Aggregate generator : form.generators()) {
       Tabular.Row shape = (Tabular.Row) generator.body();
       if (!context
@@ -261,14 +265,67 @@ final class OperationLog {
     if (answers.isEmpty()) {
       return List.of("no generator yields a read in this run, so any history is linearizable");
     }
+    return Stream.concat(unacknowledged().stream(), unserved().stream()).toList();
+  }
+
+  private Optional<String> unacknowledged() {
     boolean hasWrite = writeCalls.intStream().anyMatch(call -> call != UNWRITTEN);
     boolean isAcknowledged =
         IntStream.range(0, answers.size())
             .anyMatch(read -> readCalls.getInt(read) == writeCalls.getInt(readValues.getInt(read)));
     return !hasWrite || isAcknowledged
-        ? List.of()
-        : List.of(
+        ? Optional.empty()
+        : Optional.of(
             "no write or swap shares its key, value and call with a read, so any of them may never"
                 + " have taken effect; list each acknowledged one also as a read of its own value");
+  }
+
+  /** Without a skew, only a logged process that serves the operations orders two clients. */
+  private Optional<String> unserved() {
+    IntStream calls =
+        IntStream.concat(
+            readCalls.intStream(), writeCalls.intStream().filter(call -> call != UNWRITTEN));
+    if (hasSkew || calls.map(this::processOf).distinct().limit(2).count() < 2) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, answers.size())
+        .filter(read -> !isServed(readCalls.getInt(read), answers.getInt(read)))
+        .mapToObj(
+            read ->
+                "no other process has an event between the call at %s and its answer, so nothing orders that operation with those of other processes; log the servers too, or give a skew"
+                    .formatted(placeOf(readCalls.getInt(read))))
+        .findFirst();
+  }
+
+  /**
+   * Whether the caller, up to its answer, gets a message that another process sent after the call.
+   */
+  private boolean isServed(int call, int answer) {
+    Events events = trace.events();
+    int caller = processOf(call);
+    if (events.processOf(answer) != caller) {
+      return true;
+    }
+    int called = call < 0 ? 0 : events.numberOf(call);
+    for (int number = events.numberOf(answer); number > called; number--) {
+      meter.charge(1);
+      if (trace
+          .messages()
+          .receivedBy(events.event(caller, number))
+          .map(trace.messages()::sendEvent)
+          .anyMatch(
+              send ->
+                  events.processOf(send) != caller
+                      && (call < 0
+                          || order.isBefore(
+                              caller, called, events.processOf(send), events.numberOf(send))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int processOf(int time) {
+    return time < 0 ? ~time : trace.events().processOf(time);
   }
 }

@@ -50,21 +50,17 @@ public final class Fitter {
 
   /** The same, and with the warnings that take an engine. */
   public Fit fit(Question question, Decider engine, SafePoint safePoint) {
-    return fit(question.query(), question.unset(), question.skew(), engine, safePoint);
+    var schema = new RunSchema(trace, question.unset(), question.unseen());
+    return fit(question.query(), schema, question.skew(), engine, safePoint);
   }
 
   /** {@code unset} has the types of the names that the run is allowed to lack. */
   public Fit fit(Query query, Map<String, UnsetType> unset, ClockSkew skew) {
-    return fit(query, unset, skew, Decider.NONE, SafePoint.ON_INTERRUPT);
+    return fit(query, new RunSchema(trace, unset), skew, Decider.NONE, SafePoint.ON_INTERRUPT);
   }
 
   private Fit fit(
-      Query query,
-      Map<String, UnsetType> unset,
-      ClockSkew skew,
-      Decider engine,
-      SafePoint safePoint) {
-    RunSchema schema = new RunSchema(trace, unset);
+      Query query, RunSchema schema, ClockSkew skew, Decider engine, SafePoint safePoint) {
     List<String> warnings = new ArrayList<>(query.contradictions().warnings());
     try {
       ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
@@ -87,7 +83,8 @@ public final class Fitter {
     if (skew.isBounded() && !trace.timestamps().any()) {
       warnings.add("skew = " + skew + " orders nothing, because no event of this run has a ts");
     }
-    Expr resolved = unset.isEmpty() ? query.predicate() : withZeros(query.predicate(), schema);
+    Expr resolved =
+        schema.unset().isEmpty() ? query.predicate() : withZeros(query.predicate(), schema);
     return new Fit(
         query.asking(query.modality(), resolved),
         Optional.empty(),

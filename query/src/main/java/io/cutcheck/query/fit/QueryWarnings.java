@@ -56,8 +56,8 @@ final class QueryWarnings {
   private final Set<String> found = new LinkedHashSet<>();
   private final Set<String> missingStrings = new HashSet<>();
 
-  /** The names and values that a quiet run may lack, wholly or in part. */
-  private final Set<String> optional;
+  /** The names and values that {@code unset} declares through a parameter. */
+  private final Set<String> byParameter;
 
   private long guardsSeen;
 
@@ -89,7 +89,7 @@ final class QueryWarnings {
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
     this.safePoint = safePoint;
-    this.optional = UnsetParameters.strings(query, schema.unset());
+    this.byParameter = UnsetParameters.strings(query, schema.unset());
     this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
     this.doubts = new Doubts(query, schema, engine);
     this.strings = new OccurringStrings(schema, trace);
@@ -224,11 +224,16 @@ final class QueryWarnings {
     return excused ? new Expr.BooleanLiteral(guard.truth(), condition.span()) : condition;
   }
 
+  /** Whether a quiet run may lack this name or value, wholly or in part. */
+  private boolean mayLack(String text) {
+    return byParameter.contains(text) || schema.unseen().contains(text);
+  }
+
   private boolean isOptional(Expr expr) {
     return switch (expr) {
-      case Expr.StringLiteral literal -> optional.contains(literal.value());
+      case Expr.StringLiteral literal -> mayLack(literal.value());
       case Expr.InList list -> Lists.any(list.literals(), this::isOptional);
-      default -> expr.column().filter(optional::contains).isPresent();
+      default -> expr.column().filter(this::mayLack).isPresent();
     };
   }
 
@@ -298,9 +303,7 @@ final class QueryWarnings {
           case Expr.IntegerLiteral integer -> Long.toString(integer.value());
           default -> null;
         };
-    if (literal != null
-        && !optional.contains(literal)
-        && !strings.hasKey(trace.maps().get(map), literal)) {
+    if (literal != null && !mayLack(literal) && !strings.hasKey(trace.maps().get(map), literal)) {
       found.add(Json.quote(map) + " never has the key " + Json.quote(literal) + " in this run");
     }
   }
@@ -314,7 +317,7 @@ final class QueryWarnings {
         checkKey(scope.find(key.name()).map(), other);
       } else if (other instanceof Expr.StringLiteral(String value, _)
           && !(subject instanceof Expr.StringLiteral)
-          && !optional.contains(value)
+          && !mayLack(value)
           && !strings.mayBe(subject, value, scope)
           && missingStrings.add(query.quote(subject.span()) + Json.quote(value))) {
         String hint = SpellingHint.among(value, strings.sample(subject, scope));
@@ -420,7 +423,7 @@ final class QueryWarnings {
   }
 
   private void checkIsCarried(Expr.FieldOf read, Position place) {
-    if (optional.contains(read.field()) && schema.isAbsent(read)) {
+    if (byParameter.contains(read.field()) && schema.isAbsent(read)) {
       refuseIfMisnamed(read, place);
     }
     if (isSure(emptyReads.isEmpty(read, place.scope(), place.filters()), read.span())) {

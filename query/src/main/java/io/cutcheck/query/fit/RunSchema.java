@@ -18,6 +18,7 @@ import io.cutcheck.trace.ValueType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -26,10 +27,17 @@ import java.util.function.Function;
 public final class RunSchema {
   private final Trace trace;
   private final Map<String, UnsetType> unset;
+  private final Set<String> unseen;
   private final Map<Glob, int[]> matches = new HashMap<>();
 
   /** {@code unset} has the types of the names that the run is allowed to lack. */
   public RunSchema(Trace trace, Map<String, UnsetType> unset) {
+    this(trace, unset, Set.of());
+  }
+
+  /** {@code unseen} has the strings that it is allowed to lack. */
+  RunSchema(Trace trace, Map<String, UnsetType> unset, Set<String> unseen) {
+    this.unseen = unseen;
     this.trace = trace;
     this.unset = unset;
   }
@@ -87,6 +95,10 @@ public final class RunSchema {
 
   Map<String, UnsetType> unset() {
     return unset;
+  }
+
+  Set<String> unseen() {
+    return unseen;
   }
 
   ValueType variableType(String name) {

@@ -45,7 +45,7 @@ final class TypeChecker {
     }
   }
 
-  private ValueType check(Expr expr, ScopedName scope) {
+  ValueType check(Expr expr, ScopedName scope) {
     names.check(expr, scope);
     switch (expr) {
       case Expr.Not _, Expr.And _, Expr.Or _ -> requireOperands(expr, BOOLEAN, scope);

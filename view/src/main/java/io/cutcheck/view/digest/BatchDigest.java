@@ -120,6 +120,7 @@ public record BatchDigest(
    * @param runs the first of them, from the smallest
    * @param fewestEvents the size of the smallest, or 0 where that is not known
    * @param leadUp the sorts of event that lie on the way to the failure in most of them
+   * @param followsFrom the failure of another question that it belongs to; null if it is its own
    * @param issue the id of the issue that it belongs to; null if it is no failure, or has none
    */
   public record Group(
@@ -130,7 +131,13 @@ public record BatchDigest(
       int fewestEvents,
       List<CommonTag> tags,
       List<String> leadUp,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Fingerprint followsFrom,
       String issue) {
+    /** That under which the gate judges it, if it is a group of this question's failures. */
+    public Fingerprint fingerprint(String question) {
+      return followsFrom == null ? new Fingerprint(question, key) : followsFrom;
+    }
+
     private static List<Group> naming(List<Group> groups, int most) {
       return groups.stream()
           .map(
@@ -143,13 +150,14 @@ public record BatchDigest(
                       it.fewestEvents,
                       it.tags,
                       it.leadUp,
+                      it.followsFrom,
                       it.issue))
           .toList();
     }
 
     private Group withIssue(String question, Function<Fingerprint, String> issueOf) {
-      String id = "failed".equals(kind) ? issueOf.apply(new Fingerprint(question, key)) : null;
-      return new Group(kind, key, count, runs, fewestEvents, tags, leadUp, id);
+      String id = "failed".equals(kind) ? issueOf.apply(fingerprint(question)) : null;
+      return new Group(kind, key, count, runs, fewestEvents, tags, leadUp, followsFrom, id);
     }
   }
 
@@ -209,6 +217,7 @@ public record BatchDigest(
             0,
             List.of(),
             List.of(),
+            null,
             null));
     return with(all, queries, some);
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.view.digest;
 
+import io.cutcheck.query.Consequences;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
@@ -24,6 +25,7 @@ public final class DigestAccumulator {
   private static final int LONGEST_QUERY = 2000;
 
   private final List<Question> questions;
+  private final Consequences consequences;
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
   private final List<RunGroups> groups = new ArrayList<>();
@@ -46,6 +48,7 @@ public final class DigestAccumulator {
   /** Names at most {@code mostNames} runs in each group. */
   public DigestAccumulator(Suite suite, int mostNames) {
     this.questions = suite.questions();
+    this.consequences = Consequences.of(questions);
     this.mostNames = mostNames;
     this.partlyConfirmed = new int[questions.size()];
     this.millis = new long[questions.size()];
@@ -97,6 +100,7 @@ public final class DigestAccumulator {
   /** A run with a summary for each query. {@code warning} is the run's own, or null. */
   public void add(RunTraits run, List<VerdictSummary> verdicts, String warning) {
     List<Failure> ofRun = new ArrayList<>();
+    Map<String, Fingerprint> prints = fingerprints(verdicts);
     boolean troubled = warning != null;
     for (int index = 0; index < verdicts.size(); index++) {
       VerdictSummary verdict = verdicts.get(index);
@@ -104,19 +108,18 @@ public final class DigestAccumulator {
       partlyConfirmed[index] += verdict.partlyConfirmed() ? 1 : 0;
       Kind kind = verdict.problemKind(questions.get(index).expect());
       if (kind != null) {
-        groups
-            .get(index)
-            .add(
-                kind,
-                verdict.key() == null ? RunGroups.UNREAD : verdict.key(),
-                run,
-                verdict.leadUp());
-        ungrouped += verdict.key() == null ? 1 : 0;
-        if (kind == Kind.FAILED) {
-          ofRun.add(
-              new Failure(
-                  new Fingerprint(questions.get(index).name(), verdict.key()), verdict.subjects()));
+        String name = questions.get(index).name();
+        Fingerprint print = prints.get(name);
+        if (print != null && !print.question().equals(name)) {
+          groups.get(index).addFollowing(print, run);
+        } else {
+          String key = verdict.key() == null ? RunGroups.UNREAD : verdict.key();
+          groups.get(index).add(kind, key, run, verdict.leadUp());
+          if (print != null) {
+            ofRun.add(new Failure(print, verdict.subjects()));
+          }
         }
+        ungrouped += verdict.key() == null ? 1 : 0;
         troubled = true;
       }
       passing.get(index).add(run, kind == null && verdict.status() != Status.RUNNING);
@@ -136,6 +139,16 @@ public final class DigestAccumulator {
     failed += fails ? 1 : 0;
     doubtful += troubled && !fails ? 1 : 0;
     passed += troubled || runsOn ? 0 : 1;
+  }
+
+  private Map<String, Fingerprint> fingerprints(List<VerdictSummary> verdicts) {
+    Map<String, String> keys = new HashMap<>();
+    for (int index = 0; index < verdicts.size(); index++) {
+      if (verdicts.get(index).problemKind(questions.get(index).expect()) == Kind.FAILED) {
+        keys.put(questions.get(index).name(), verdicts.get(index).key());
+      }
+    }
+    return RunFingerprints.of(keys, consequences);
   }
 
   /** A run that has no verdicts, and why. */

@@ -1,9 +1,11 @@
 package io.cutcheck.view.digest;
 
 import io.cutcheck.view.digest.BatchDigest.Kind;
+import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +33,9 @@ final class RunGroups {
   private final int mostNames;
   private final Map<Kind, Map<String, List<Member>>> kinds = new EnumMap<>(Kind.class);
 
+  /** By the key of a group whose failures follow from another question's, that one's. */
+  private final Map<String, Fingerprint> followed = new HashMap<>();
+
   RunGroups(int mostNames) {
     this.mostNames = mostNames;
   }
@@ -40,6 +45,16 @@ final class RunGroups {
     String kept =
         keys.size() < MOST_KEYS || keys.containsKey(key) || key.equals(UNREAD) ? key : OTHERS;
     keys.computeIfAbsent(kept, _ -> new ArrayList<>()).add(new Member(run, leadUp));
+  }
+
+  /** A failure that belongs to that of another question in the same run. */
+  void addFollowing(Fingerprint origin, RunTraits run) {
+    String key =
+        "follows from " + origin.question() + (origin.key() == null ? "" : ": " + origin.key());
+    if (origin.key() != null && followed.size() < MOST_KEYS) {
+      followed.put(key, origin);
+    }
+    add(Kind.FAILED, key, run, List.of());
   }
 
   int failures() {
@@ -86,6 +101,7 @@ final class RunGroups {
         runs.getFirst().events(),
         CommonTraits.tags(runs, passing),
         CommonTraits.events(members.stream().map(Member::leadUp).toList()),
+        followed.get(title),
         null);
   }
 

@@ -2,6 +2,7 @@ package io.cutcheck.view.digest;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.Reason;
+import io.cutcheck.query.Cause;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Status;
@@ -43,6 +44,7 @@ public record VerdictSummary(
           case Outcome.Cancelled _ -> "cancelled";
           case Outcome.Failed failed -> failed.message();
           case Outcome _ when !verdict.isUnexpected() -> warning;
+          case Outcome _ when verdict.text(Cause.DETAIL).orElse(null) instanceof String it -> it;
           case Outcome.Avoidable _ -> "some schedule avoids it";
           case Outcome.NeverHeld _ -> "false at every consistent cut";
           default -> reason.map(Reason::key).orElse("held");

@@ -79,6 +79,7 @@ class DigestAccumulatorTest {
                 0,
                 List.of(),
                 List.of(),
+                null,
                 null));
     assertThat(groups.stream().mapToInt(BatchDigest.Group::count).sum()).isEqualTo(20_000);
     assertThat(accumulator.digest("b", "s").markdown("http://a")).hasSizeLessThan(3000);

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.gate;
 
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutcheck.cluster.catalog.Catalog;

@@ -44,9 +44,7 @@ record StoredAnswer(
     for (BatchDigest.Row row : digest.queries()) {
       row.groups().stream()
           .filter(it -> it.issue() != null)
-          .forEach(
-              it ->
-                  groups.add(new IssueOfGroup(new Fingerprint(row.name(), it.key()), it.issue())));
+          .forEach(it -> groups.add(new IssueOfGroup(it.fingerprint(row.name()), it.issue())));
     }
     return new StoredAnswer(
         digest.gate(),

@@ -49,7 +49,8 @@ record RecordedVerdicts(Findings found) {
   /** The question as it is to be asked. A witness that was not kept must be found again. */
   Question toAsk(int at, Question question) {
     boolean mustBeFound = hadWitness(at) && !areOwn() && !found.witnesses().containsKey(at);
-    return mustBeFound ? AmpleBudget.appliedTo(question) : question;
+    Question asked = !areOwn() && status(at).isDecided() ? question.asDecidedEarlier() : question;
+    return mustBeFound ? AmpleBudget.appliedTo(asked) : asked;
   }
 
   /** The verdict, or the recorded one if this engine leaves that open and its witness was kept. */

@@ -99,7 +99,9 @@ public final class OnDemandViews {
     return SpaceTimeDiagram.of(
         trace,
         question,
-        new Checker(trace).check(question.withBudget(budget), work.options().withProofs(true)));
+        new Checker(trace)
+            .check(
+                question.asDecidedEarlier().withBudget(budget), work.options().withProofs(true)));
   }
 
   /** See {@link Diagnoser#diagnose}. */
@@ -120,7 +122,7 @@ public final class OnDemandViews {
               clientGone,
               trace ->
                   new Diagnoser(trace, new Checker(trace), work.options())
-                      .diagnose(question, verdict.status(), withMargin));
+                      .diagnose(question.asDecidedEarlier(), verdict.status(), withMargin));
       diagnoses.put(key, diagnosis);
     }
     return diagnosis;

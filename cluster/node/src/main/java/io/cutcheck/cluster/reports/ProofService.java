@@ -63,7 +63,8 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
   }
 
   /** Asks again what that engine has decided. */
-  static Verdict prove(Checker checker, Question question, String engine, CheckOptions options) {
+  static Verdict prove(Checker checker, Question asked, String engine, CheckOptions options) {
+    Question question = asked.asDecidedEarlier();
     Verdict proved = checker.check(question, options.withProofs(true));
     return !Report.ENGINE.equals(engine)
             && proved.outcome() instanceof Outcome.Incomplete open

@@ -1,0 +1,117 @@
+package io.cutcheck.check;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutcheck.query.Cause;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.Outcome;
+import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Surrogates;
+import io.cutcheck.query.Tabular;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.CauseFit;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.witness.CutEvaluator;
+import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Gives a failure the key that its question's {@code cause} states. That is evaluated at the
+ * witness, or at the full cut if there is none. It never changes a status: a cause that can't be
+ * evaluated leaves the default key, and a warning.
+ *
+ * @param binding what the names of a leading {@code for} stand for, if the query has one
+ */
+record StatedCause(Question question, WitnessExplainer explainer, List<BoundMember> binding) {
+  /** With its hash, a key is then short enough that no view cuts it. */
+  private static final int LONGEST_KEY = 150;
+
+  Verdict addTo(Verdict verdict) {
+    if (!verdict.isUnexpected() || question.notes().cause().isEmpty()) {
+      return verdict;
+    }
+    int[] cut =
+        verdict
+            .outcome()
+            .anyWitness()
+            .map(Outcome.Witness::cut)
+            .orElseGet(explainer.trace().events()::fullCut);
+    try {
+      return key(explainer.evaluatorOfFacts(cut)).map(key -> withKey(verdict, key)).orElse(verdict);
+    } catch (QueryError e) {
+      return warned(verdict, "does not fit this run: " + e.getMessage());
+    } catch (OutOfSteps | CheckerLimitReached _) {
+      return warned(verdict, "is too much work to evaluate; simplify it");
+    } catch (ArithmeticException _) {
+      return warned(verdict, "passes 64 bits");
+    }
+  }
+
+  /** Empty if the witness makes true no {@code any} whose names the cause reads. */
+  private Optional<String> key(CutEvaluator evaluator) {
+    for (Cause.Reading reading : question.notes().cause().orElseThrow().readings()) {
+      Optional<List<BoundMember>> names = namesFor(reading, evaluator);
+      if (names.isPresent()) {
+        List<CauseFit> items = CauseFit.of(reading, question, explainer.trace());
+        boolean isTuple = reading.value().isTuple();
+        String text =
+            String.join(", ", Lists.map(items, it -> spell(it, isTuple, evaluator, names.get())));
+        return Optional.of(shortened(isTuple ? "(" + text + ")" : text));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<List<BoundMember>> namesFor(Cause.Reading reading, CutEvaluator evaluator) {
+    Expr predicate = explainer.query().predicate();
+    if (reading.binder().isEmpty()) {
+      return Optional.of(List.of());
+    } else if (predicate instanceof Tabular.ForEach) {
+      return Optional.of(binding);
+    }
+    List<List<BoundMember>> found = new ArrayList<>();
+    for (Expr.Aggregate binder : Cause.binders(predicate)) {
+      if (binder.span().equals(reading.binder().get())) {
+        evaluator.forEachMemberWith(true, binder, List.of(), (names, _) -> found.add(names.get()));
+      }
+    }
+    return found.stream().findFirst();
+  }
+
+  private static String spell(
+      CauseFit item, boolean quoted, CutEvaluator evaluator, List<BoundMember> names) {
+    return switch (item.type()) {
+      case BOOLEAN -> Boolean.toString(evaluator.value(item.value(), names) != 0);
+      case INTEGER -> evaluator.keyText(item.value(), names);
+      case STRING -> {
+        String text = evaluator.keyText(item.value(), names);
+        yield quoted || text.isBlank() ? Json.quote(text) : text;
+      }
+    };
+  }
+
+  /** Two long values that begin alike stay two keys. */
+  private static String shortened(String key) {
+    return key.length() <= LONGEST_KEY
+        ? key
+        : Surrogates.shorten(key, LONGEST_KEY) + " " + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+  }
+
+  private static Verdict withKey(Verdict verdict, String key) {
+    Verdict stated = verdict.withDetail(Cause.DETAIL, Json.string(key));
+    return Reason.in(verdict)
+        .map(reason -> stated.withDetail(Reason.DETAIL, reason.withKey(key)))
+        .orElse(stated);
+  }
+
+  private static Verdict warned(Verdict verdict, String why) {
+    return verdict.withWarning("its cause " + why);
+  }
+}
