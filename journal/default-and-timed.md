@@ -7,7 +7,7 @@ The register suite needed to know whether a skew applies. And `verify` asked for
 
 | option | cost |
 | --- | --- |
-| a default in `Expr.Aggregate`, and a node for `timed` | `Fold.MIN` or `Fold.MAX` is named in 26 files of the engine and the checker, many of which use "0 over nothing" in a rewrite. Each one that is missed is a wrong verdict. Counted, not built |
+| a default in `Expr.Aggregate`, and a node for `timed` | `Fold.MIN` or `Fold.MAX` is named in 21 files of the engine and the checker, many of which use "0 over nothing" in a rewrite. Each one that is missed is a wrong verdict. Counted, not built |
 | **the parser writes both in older forms** | no evaluator changes. The generator's clauses are walked twice, unless the default is the literal 0 |
 
 `min(G, default=X)` is `min(G) if any(true for G's clauses) else X`. `timed` is a boolean literal, whose value `Question` sets from its skew whenever one is made,
