@@ -1,4 +1,4 @@
-"""The contract's HTTP calls, each recorded with whatever came back. Only a DELETE that gets 428 is repeated here, and its entry says so."""
+"""The contract's HTTP calls, each recorded with whatever came back. Only a call that gets 428 is repeated here, and its entry says so."""
 import hashlib
 import http.client
 import json
@@ -33,7 +33,15 @@ class Transport:
             return http.client.HTTPSConnection(address.hostname, address.port, timeout=timeout, source_address=self._source, context=self.tls)
         return http.client.HTTPConnection(address.hostname, address.port, timeout=timeout, source_address=self._source)
 
-    def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS):
+    def send(self, url, method, path, body=None, headers=None, timeout=TIMEOUT_SECONDS, on_428=lambda: None):
+        """As `_send`, but a call that gets 428 is repeated once with the position."""
+        answer = self._send(url, method, path, body, headers, timeout)
+        if answer[0] != 428:
+            return answer
+        on_428()
+        return self._send(url, method, path, body, {**(headers or {}), "Cutcheck-Sent-At": answer[1]["Cutcheck-Position"]}, timeout)
+
+    def _send(self, url, method, path, body, headers, timeout):
         """The status, headers and body; the status is 0, and the body the reason, if no whole reply came."""
         connection = self.connect(url, timeout)
         try:
@@ -87,11 +95,8 @@ class Api:
         self.transport, self.corpus, self.record = transport, corpus, record
 
     def call(self, op, url, method, path, body=None, headers=None, **facts):
-        start, answer = now(), self.transport.send(url, method, path, body, headers)
-        if answer[0] == 428 and method == "DELETE":
-            facts["dated_after_428"] = True
-            if (answer := self.transport.send(url, "GET", "/v1/cluster/position"))[0] == 200:
-                answer = self.transport.send(url, method, path, body, {**(headers or {}), "Cutcheck-Sent-At": json.loads(answer[2])["position"]})
+        start = now()
+        answer = self.transport.send(url, method, path, body, headers, on_428=lambda: facts.update(dated_after_428=True))
         return self._note(op, url, start, *answer, **facts)
 
     def _note(self, op, url, start, status, headers, content, **facts):

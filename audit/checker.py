@@ -420,7 +420,7 @@ def deleted_runs_stay_deleted(history):
 
 
 @promise(53, tried_by="delete")
-def only_what_is_back_gets_428(history):
+def only_what_removes_or_replaces_gets_428(history):
     yield from ((flaw, call) for flaw, call in undated.refusals(history.entries, _done_by) if flaw)
 
 

@@ -88,12 +88,9 @@ class Client:
             return entry.update(status=0, failure=type(failure).__name__)
         if not response.will_close:
             self._connections[url] = connection
-        if response.status == 428 and method == "DELETE" and not dated:
+        if response.status == 428 and not dated:
             entry["dated_after_428"] = True
-            self._attempt(url, "GET", "/v1/cluster/position", b"", timeout, None, asked := {"op": "position"})
-            if asked["status"] != 200:
-                return entry.update(status=0, failure="no position")
-            return self._attempt(url, method, path, body, timeout, None, entry, [("Cutcheck-Sent-At", asked["reply"]["position"])])
+            return self._attempt(url, method, path, body, timeout, None, entry, [("Cutcheck-Sent-At", response.getheader("Cutcheck-Position"))])
         entry["status"] = response.status
         entry.update({key: response.getheader(key) for key in ("Content-Type", "Retry-After", "Location") if response.getheader(key)})
         if "json" in entry.get("Content-Type", "") and (entry["op"], response.status) != ("backup", 200):
@@ -112,11 +109,25 @@ class Client:
             url = first if pinned else self.rng.choice([url for url in self.world.urls if url not in self.avoid])
             timeout = wait + (1 if pinned else min(20, self.rng.uniform(2, 3) * 1.3**attempt))
             entry = dict(op=op, call=number, url=url, **facts, sent=False, start=now())
-            self._attempt(url, method, path, body, timeout, None if attempt else hold, entry)
+            if method in ("GET", "DELETE") or not path.startswith("/v1/"):
+                self._attempt(url, method, path, body, timeout, None if attempt else hold, entry)
+            elif dated := self._date(first if pinned else None, url):
+                self._attempt(url, method, path, body, timeout, None if attempt else hold, entry, dated)
+            else:
+                entry.update(status=0, failure="no position")
             entry = self.world.record.write(**entry, end=now())
             if answered(entry) or once or now() > deadline or self.world.aborted.is_set():
                 return entry
             time.sleep(min(1, 0.05 * 1.5**attempt))
+
+    def _date(self, silent, url):
+        """A plain call that adds may land at any time, so these state their position. A `silent` node can't tell it, so another does."""
+        others = [it for it in self.world.urls if it != silent and it not in self.avoid]
+        for source in others if silent else [url]:
+            self._attempt(source, "GET", "/v1/cluster/position", b"", 3, None, asked := {"op": "position"})
+            if asked["status"] == 200:
+                return [("Cutcheck-Sent-At", asked["reply"]["position"])]
+        return None
 
     def warm(self, url):
         """Opens a connection, so that a node which then falls silent still gets the next call."""

@@ -21,7 +21,7 @@ from race_samples import BROKEN, CORE, FIXED, LONG, QUESTIONS, SOUND, TEXTS, sta
 RULES = {
     "an acknowledged run stays": [2, 8, 9, 49, 52, 83],
     "a deleted run stays deleted": [8, 53],
-    "only what is back gets 428": [53],
+    "only what removes or replaces gets 428": [53],
     "a name has one set of logs": [8, 50],
     "the tar is the one that made the run": [51],
     "a pin or another batch keeps a run": [9, 56, 57],
@@ -97,7 +97,7 @@ class RaceRules:
             self._contract(call)
             getattr(self, "_" + call["op"])(call, call["status"], call.get("reply", {}))
         for flaw, call in undated.refusals(self.calls, self._over):
-            self.forbid("only what is back gets 428", flaw, call)
+            self.forbid("only what removes or replaces gets 428", flaw, call)
         self._lifetimes()
         self._blamed = set()
         for key in sorted(self.sights, key=lambda key: key[0] != "logs"):

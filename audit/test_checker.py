@@ -195,9 +195,8 @@ def saying(**changes):
 
 # For each promise, changes of one entry that break it.
 BREACHES = {
-    "only_what_is_back_gets_428": [
-        ("delete", dict(dated_after_428=True)),
-        ("cancel", dict(dated_after_428=True)),
+    "only_what_removes_or_replaces_gets_428": [
+        ("cancel", dict(op="pin", dated_after_428=True)),
         ("read deleted", dict(op="delete", status=204, dated_after_428=True)),
     ],
     "no_trace_is_lost": [("logs", dict(status=404)), ("last logs", dict(status=503)), ("describe", dict(status=404))],

@@ -170,18 +170,18 @@ def undated_cases():
     def dated(removal):
         return removal[0], removal[1], dict(removal[2], dated_after_428=True)
 
-    rule, made, pinned = "only what is back gets 428", step("upload", 201, batch="b"), step("pin", 204)
+    rule, made, pinned = "only what removes or replaces gets 428", step("upload", 201, batch="b"), step("pin", 204)
     deleted, batch_deleted, unpinned = step("delete", 204), step("delete_batch", 200, run=None, batch="b"), step("unpin", 204)
     cases = [
-        (rule, [made, batch_deleted, made], deleted, dated(deleted)),
         (rule, [made, unpinned, pinned, deleted, made], unpinned, dated(unpinned)),
         (rule, [made, deleted, step("upload", 0)], dated(deleted), None),
-        (rule, [], step("delete_suite", 204, suite="e"), dated(step("delete_suite", 204, suite="e"))),
+        (rule, [], made, dated(made)),
+        (rule, [made], pinned, dated(pinned)),
     ]
     for there, removed, back in ([made], deleted, made), ([made], batch_deleted, made), ([made, pinned], unpinned, pinned):
         unanswered = step(removed[0], 0, **removed[2])
-        cases += [(rule, there + since, removed, dated(removed)) for since in ([], [removed], [unanswered], [removed, back, dated(removed)])]
-        cases += [(rule, there + [first, back], dated(removed), None) for first in (removed, unanswered)]
+        cases += [(rule, there + since, removed, dated(removed)) for since in ([removed], [removed, back, dated(removed)])]
+        cases += [(rule, there + since, dated(removed), None) for since in ([], [unanswered], [removed, back], [unanswered, back])]
     return cases
 
 

@@ -7,6 +7,7 @@ from judge import Entry
 Thing = tuple[str, str]
 
 REMOVALS = {"delete": "run", "former_delete": "run", "unpin": "pin", "delete_batch": "batch", "delete_large_batch": "batch"}
+ONLY_ADD = ("pin", "check", "check_batch", "ask", "put_suite", "draft", "drain")
 DONE, REFUSED = (200, 204), range(400, 500)
 
 
@@ -34,15 +35,16 @@ def refusals(calls: Sequence[Entry], over: Callable[[Entry], float]) -> Iterator
             returns[brought].append(call)
 
     def flaw(call: Entry) -> str | None:
+        if call["op"] in ONLY_ADD or call["op"].endswith("upload"):
+            return "428 for a call that only adds"
         if not (thing := _removed_by(call)):
-            return "428 for a call that removes no run, batch or pin"
-        earlier = [it["start"] for it in removals[thing] if it is not call and it["start"] < call["end"]]
-        if not earlier:
-            return f"428, though this {thing[0]} was never removed"
+            return None
         ends = removals[thing] + (removals["run", thing[1]] if thing[0] == "pin" else [])
-        gone = max([min(earlier), *(it["start"] for it in ends if it["status"] in DONE and it["end"] < call["start"])])
-        if not any(gone < over(it) and it["start"] < call["end"] for it in returns[thing]):
-            return f"428, though this {thing[0]} is not back"
+        gone = [it["start"] for it in ends if it["status"] in DONE and it["end"] < call["start"]]
+        # A batch stays for as long as a pin keeps one of its runs.
+        is_kept = thing[0] == "batch" and any(it.get("reply", {}).get("pinned") for it in ends)
+        if gone and not is_kept and not any(max(gone) < over(it) and it["start"] < call["end"] for it in returns[thing]):
+            return f"428, though this {thing[0]} is gone"
         return None
 
     return ((flaw(call), call) for call in calls if call.get("dated_after_428"))

@@ -50,15 +50,19 @@ class Cluster:
 
     def call(self, node, method, path, parts=()):
         """Tries that node first, and then others, as a client would."""
+        dated = {}
         for _ in range(600):
             address = self.nodes[node]["url"].split("//")[1]
             link = http.client.HTTPSConnection(address, context=self.tls) if self.tls else http.client.HTTPConnection(address)
             try:
-                link.request(method, path, iter(parts), {**self.headers, "Content-Length": sum(map(len, parts))})
+                link.request(method, path, iter(parts), {**self.headers, **dated, "Content-Length": sum(map(len, parts))})
                 answer = link.getresponse()
                 body = answer.read()
                 if answer.status < 300:
                     return body.decode() if path == "/metrics" else json.loads(body or "{}")
+                dated = {"Cutcheck-Sent-At": answer.getheader("Cutcheck-Position")} if answer.status == 428 else {}
+                if dated:
+                    continue
                 if answer.status != 503:
                     sys.exit(f"{method} {path}: {answer.status} {body}")
                 time.sleep(int(answer.getheader("Retry-After")))

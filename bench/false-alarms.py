@@ -25,7 +25,8 @@ def submit(options, batch, runs, role="--base"):
 
 
 def delete(options, batch):
-    urllib.request.urlopen(urllib.request.Request(f"{options.url}/v1/batches/{batch}", method="DELETE"))
+    dated = {"Cutcheck-Sent-At": json.load(urllib.request.urlopen(f"{options.url}/v1/cluster/position"))["position"]}
+    urllib.request.urlopen(urllib.request.Request(f"{options.url}/v1/batches/{batch}", headers=dated, method="DELETE"))
 
 
 def main():

@@ -87,6 +87,10 @@ class Cluster:
         try:
             link.request(method, path, body)
             answer = link.getresponse()
+            if position := answer.getheader("Cutcheck-Position"):
+                link.close()
+                link.request(method, path, body, {"Cutcheck-Sent-At": position})
+                answer = link.getresponse()
             return answer.status, answer.read()
         except (ConnectionError, socket.timeout, http.client.IncompleteRead):
             return 503, b""

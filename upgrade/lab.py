@@ -176,14 +176,16 @@ class Lab:
     def readiness(self, node: int) -> str:
         return self.send("GET", "/readyz", node=node)[1].decode()
 
-    def send(self, method: str, path: str, body: Any = None, node: int | None = None) -> tuple[int, bytes]:
-        """The status, which is 0 if the node can't be reached, and the body."""
+    def send(self, method: str, path: str, body: Any = None, node: int | None = None, sent_at: str = "") -> tuple[int, bytes]:
+        """The status, which is 0 if the node can't be reached, and the body. A 428 is repeated once with its position."""
         url = f"http://127.0.0.1:{self.fixture.port + (min(self.nodes) if node is None else node)}{path}"
         data = json.dumps(body).encode() if isinstance(body, dict) else body
         try:
-            with urllib.request.urlopen(urllib.request.Request(url, data, method=method), timeout=90) as answer:
+            with urllib.request.urlopen(urllib.request.Request(url, data, {"Cutcheck-Sent-At": sent_at} if sent_at else {}, method=method), timeout=90) as answer:
                 return answer.status, answer.read()
         except urllib.error.HTTPError as refusal:
+            if not sent_at and (position := refusal.headers["Cutcheck-Position"]):
+                return self.send(method, path, body, node, position)
             return refusal.code, refusal.read()
         except OSError:
             return 0, b""

@@ -42,12 +42,14 @@ def lease_run(folder, bad, salt=None, label="take"):
         "b": ({"lease": False}, [{"label": label, "set": {"lease": True}, **({} if bad else {"recv": ["m"]})}])})
 
 
-def http(method, url, body=None, timeout=60):
-    request = urllib.request.Request(url, data=body.encode() if isinstance(body, str) else body, method=method)
+def http(method, url, body=None, timeout=60, headers={}):
+    request = urllib.request.Request(url, body.encode() if isinstance(body, str) else body, headers, method=method)
     try:
         with OPENER.open(request, timeout=timeout) as answer:
             status, text = answer.status, answer.read()
     except urllib.error.HTTPError as error:
+        if not headers and (position := error.headers["Cutcheck-Position"]):
+            return http(method, url, body, timeout, {"Cutcheck-Sent-At": position})
         status, text = error.code, error.read()
     except OSError as error:
         return 0, str(error)

@@ -85,7 +85,16 @@ record Api(URI node) {
     return HttpRequest.newBuilder(URI.create(node + path)).timeout(Duration.ofMinutes(3));
   }
 
+  /** Repeats the call once after a 428, as the manual says. */
   Answer send(HttpRequest.Builder request) throws Exception {
+    Answer answer = sendOnce(request);
+    return answer.status() == 428
+        ? sendOnce(request.copy().header("Cutcheck-Sent-At", answer.header("Cutcheck-Position")))
+        : answer;
+  }
+
+  /** For a call that is late on purpose. */
+  Answer sendOnce(HttpRequest.Builder request) throws Exception {
     return new Answer(HTTP.send(request.build(), BodyHandlers.ofByteArray()));
   }
 

@@ -13,11 +13,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
-import java.net.http.HttpClient;
-import java.net.http.HttpClient.Version;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,7 +37,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Each call that writes is sent to a paused node, repeated at another, and then taken back. When
- * the node goes on, the first call must change nothing.
+ * the node goes on, the first call must change nothing. Where neither its position nor a closed
+ * connection gives it away, it may add, and no more.
  */
 @Execution(ExecutionMode.SAME_THREAD)
 class LateCallsTest {
@@ -99,6 +97,13 @@ class LateCallsTest {
       return answer;
     }
 
+    /** Whether the late call would, once the later one is done. */
+    boolean removesOrReplaces() {
+      return "DELETE".equals(late.method())
+          || route.matches(".*/(versions|mute|merge|\\{token}|\\{hook})")
+          || late.path().endsWith("-size");
+    }
+
     Case andThen(Call call) {
       return new Case(route, late, later, observed, isRepeated, List.of(call));
     }
@@ -107,7 +112,12 @@ class LateCallsTest {
   /** What makes a call late. */
   private enum Delay {
     PAUSE_AND_CLOSE,
+    /** The call states its position. */
     PAUSE,
+    /** The call states none, so it is one that removes or replaces. */
+    PAUSE_OF_A_PLAIN_CALL,
+    /** The same, though the node never stands still. */
+    NETWORK_OF_A_PLAIN_CALL,
     /** The node never stands still, and sees no close. */
     NETWORK
   }
@@ -141,6 +151,16 @@ class LateCallsTest {
   }
 
   @Test
+  void aPlainCallWhoseClientIsCutOffRemovesAndReplacesNothing() throws Exception {
+    playAll("cut", Delay.PAUSE_OF_A_PLAIN_CALL);
+  }
+
+  @Test
+  void norDoesOneThatIsHeldBackOnItsWay() throws Exception {
+    playAll("proxied", Delay.NETWORK_OF_A_PLAIN_CALL);
+  }
+
+  @Test
   void aPlainCallThatIsHeldBackAfterItsClientHasConnectedUndoesNothing() throws Exception {
     String run = stored("connected", "");
     try (var socket = new Socket(cluster.url(0).getHost(), cluster.url(0).getPort())) {
@@ -158,65 +178,73 @@ class LateCallsTest {
     cluster.api(0).persist(at(run)).is(200);
   }
 
-  /** A node that has just stood still may rightly refuse, so there may be several rounds. */
+  /** Each call is served at once, or else with the position of its 428, whatever came before. */
   @Test
-  void plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections() throws Exception {
-    String pin = at(stored("plain", "")) + "/pin";
-    Api api = cluster.api(1);
-    try (HttpClient kept = HttpClient.newBuilder().version(Version.HTTP_1_1).build()) {
-      kept.send(api.request("/healthz").build(), BodyHandlers.discarding());
-      Thread.sleep(1500); // Long enough for a first request to count as held back.
-      Eventually.holds(
-          "an unpin on an old connection",
-          () -> {
-            put(pin, "").make();
-            HttpRequest unpin = api.request(pin).DELETE().build();
-            return kept.send(unpin, BodyHandlers.discarding()).statusCode() == 204;
-          });
-    }
+  void aPlainCallGets428IfAndOnlyIfItRemovesOrReplaces() {
+    var round = new AtomicInteger();
     Eventually.holds(
-        "a pin on a new connection",
+        "a round without a 503, as from a node that has lost its session",
         () -> {
-          delete(pin).make();
-          try (Socket fresh = begin(1, put(pin, ""), false)) {
-            return new String(fresh.getInputStream().readAllBytes(), UTF_8).contains(" 204 ");
-          }
+          String name = "plain" + round.incrementAndGet();
+          Call upload = upload(name, "suite=endless&batch=" + name);
+          Call ask = put(at(name) + "/checks/endless", "");
+          Call pin = put(at(name) + "/pin", "");
+          String suite = "/v1/suites/" + name;
+          String batch = "/v1/batches/" + name;
+          Call askAll = put(batch + "/checks/endless", "");
+          return add(delete(at(name)), delete(batch), delete(suite))
+              && add(post(suite + "/versions", ONE), post(suite + "/versions", ONE))
+              && add(post(suite + "/drafts", OTHER))
+              && replace(post(suite + "/versions", OTHER), suite)
+              && replace(delete(suite), suite)
+              && add(put(suite, ONE), upload, upload)
+              && replace(delete(at(name)), at(name))
+              && add(upload, delete(pin.path()), pin, pin)
+              && replace(delete(pin.path()), at(name))
+              && add(delete(pin.path()), pin, ask)
+              && replace(delete(ask.path()), at(name))
+              && add(delete(ask.path()), ask, askAll)
+              && replace(delete(askAll.path()), at(name))
+              && add(askAll, upload(name, "tag=k=1"), upload(name, "tag=k=2"))
+              && add(put(batch, "{\"runs\": 1}"), put(batch, "{\"runs\": 1, \"line\": \"l\"}"))
+              && replace(put(batch, "{\"runs\": 2}"), batch)
+              && replace(delete(pin.path()), at(name))
+              && replace(delete(batch), batch)
+              && add(delete(batch), put(batch, "{\"runs\": 3}"));
         });
   }
 
-  @Test
-  void soIsEachKindOfWriteAtItsFirstAttempt() {
-    var round = new AtomicInteger();
-    Api api = cluster.api(1);
-    Eventually.holds(
-        "a round without a refusal",
-        () -> {
-          String name = "first" + round.incrementAndGet();
-          Call upload = upload(name, "batch=" + name);
-          Call ask = put(at(name) + "/checks/" + name, "");
-          String suite = "/v1/suites/" + name;
-          for (Call call :
-              List.of(
-                  post(suite + "/versions", ONE),
-                  post(suite + "/versions", OTHER),
-                  upload,
-                  delete(at(name)),
-                  upload,
-                  ask,
-                  delete(ask.path()),
-                  ask,
-                  put(at(name) + "/pin", ""),
-                  delete(at(name) + "/pin"),
-                  delete("/v1/batches/" + name),
-                  upload,
-                  delete(suite))) {
-            var body = BodyPublishers.ofByteArray(call.body());
-            if (api.send(api.request(call.path()).method(call.method(), body)).status() >= 300) {
-              return false;
-            }
-          }
-          return true;
-        });
+  private static boolean add(Call... calls) throws Exception {
+    for (Call call : calls) {
+      Api.Answer answer = cluster.api(1).sendOnce(request(call));
+      if (answer.status() == 503) {
+        return false;
+      }
+      assertThat(answer.status()).as("%s: %s", call, answer.text()).isBetween(200, 204);
+    }
+    return true;
+  }
+
+  private static boolean replace(Call call, String observed) throws Exception {
+    var cases = List.of(new Case("", call, call, observed));
+    Map<String, String> before = observe(cases);
+    Api.Answer refusal = cluster.api(1).sendOnce(request(call));
+    if (refusal.status() == 503) {
+      return false;
+    }
+    String position = refusal.is(428).header("Cutcheck-Position");
+    assertThat(refusal.text()).contains("Cutcheck-Sent-At: " + position);
+    assertThat(observe(cases)).isEqualTo(before);
+    Api.Answer answer = cluster.api(1).sendOnce(request(call).header("Cutcheck-Sent-At", position));
+    assertThat(answer.status()).as("%s: %s", call, answer.text()).isIn(200, 201, 204, 503);
+    return answer.status() != 503;
+  }
+
+  private static HttpRequest.Builder request(Call call) {
+    return cluster
+        .api(1)
+        .request(call.path())
+        .method(call.method(), BodyPublishers.ofByteArray(call.body()));
   }
 
   @Test
@@ -376,7 +404,6 @@ class LateCallsTest {
         .as("every route that writes needs a case here")
         .isEqualTo(writingRoutes());
     for (JsonNode run : get("/v1/runs?prefix=" + prefix).make().path("runs")) {
-      // Some were deleted before and are back, so a plain call would get 428.
       Api api = cluster.api(0);
       HttpRequest.Builder deletion = api.request(at(run.asText())).DELETE();
       Eventually.holds(
@@ -389,10 +416,14 @@ class LateCallsTest {
     }
   }
 
-  private static void play(List<Case> cases, Delay delay) throws Exception {
+  private static void play(List<Case> all, Delay delay) throws Exception {
+    boolean isPlain =
+        delay == Delay.PAUSE_OF_A_PLAIN_CALL || delay == Delay.NETWORK_OF_A_PLAIN_CALL;
+    List<Case> cases = all.stream().filter(it -> !isPlain || it.removesOrReplaces()).toList();
     cluster.awaitReady(PAUSED);
-    if (delay == Delay.NETWORK) {
-      playHeldBack(cases);
+    String sent = delay == Delay.PAUSE || delay == Delay.NETWORK ? sentNow() : "";
+    if (delay == Delay.NETWORK || delay == Delay.NETWORK_OF_A_PLAIN_CALL) {
+      playHeldBack(cases, sent);
       return;
     }
     var sockets = new ArrayList<Socket>();
@@ -401,7 +432,7 @@ class LateCallsTest {
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
       var steps = new ArrayList<Callable<JsonNode>>();
       for (Case each : cases) {
-        sockets.add(begin(PAUSED, each.late(), false));
+        sockets.add(begin(PAUSED, each.late(), sent, true));
         if (delay == Delay.PAUSE_AND_CLOSE) {
           sockets.getLast().shutdownOutput();
         }
@@ -423,8 +454,7 @@ class LateCallsTest {
     assertThat(observe(cases)).containsExactlyInAnyOrderEntriesOf(before);
   }
 
-  private static void playHeldBack(List<Case> cases) throws Exception {
-    String sent = sentNow();
+  private static void playHeldBack(List<Case> cases, String sent) throws Exception {
     cases.forEach(Case::moveOn);
     Map<String, String> before = observe(cases);
     for (Case each : cases) {

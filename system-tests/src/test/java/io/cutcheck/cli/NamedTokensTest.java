@@ -413,9 +413,12 @@ class NamedTokensTest {
   private static Api.Answer send(int node, String method, String path, String token, String body)
       throws Exception {
     var request = cluster.api(node).request(path).method(method, BodyPublishers.ofString(body));
-    return new Api.Answer(
-        http.send(
-            request.header("Authorization", "Bearer " + token).build(),
-            BodyHandlers.ofByteArray()));
+    request.header("Authorization", "Bearer " + token);
+    var answer = new Api.Answer(http.send(request.build(), BodyHandlers.ofByteArray()));
+    if (answer.status() != 428) {
+      return answer;
+    }
+    request.header("Cutcheck-Sent-At", answer.header("Cutcheck-Position"));
+    return new Api.Answer(http.send(request.build(), BodyHandlers.ofByteArray()));
   }
 }

@@ -181,8 +181,8 @@ class RunIdentityTest {
           api.persist("PUT", run + "/pin", new byte[0]).is(204);
         };
     store.run();
-    assertThat(plainDelete(path)).isIn(200, 204);
-    assertThat(plainDelete(path)).as("repeated").isIn(200, 204);
+    assertThat(plainDelete(path)).isEqualTo(428);
+    assertThat(api.persist("DELETE", path, new byte[0]).status()).isIn(200, 204);
     store.run();
 
     assertThat(plainDelete(path)).isEqualTo(428);

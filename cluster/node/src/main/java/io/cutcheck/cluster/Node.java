@@ -6,13 +6,13 @@ import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.hooks.HookDispatcher;
-import io.cutcheck.cluster.http.ArrivalClock;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
+import io.cutcheck.cluster.http.PositionFilter;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
@@ -182,13 +182,11 @@ public final class Node implements AutoCloseable {
   }
 
   private void listen() throws IOException {
-    var arrivals = own(new ArrivalClock(catalog::barrier, catalog::position, tasks.clock()));
-    arrivals.start(tasks);
     own(
         new HttpServer(
             settings.place(),
             settings.allowedHosts(),
-            routes.timedBy(arrivals),
+            routes.behind(new PositionFilter(catalog)),
             readiness,
             metrics));
   }

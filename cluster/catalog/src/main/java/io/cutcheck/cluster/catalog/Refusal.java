@@ -11,7 +11,7 @@ public final class Refusal extends RuntimeException {
   public enum Kind {
     /** It could undo a later call. Only its client can say whether it still means it. */
     LATE,
-    /** It can't be told from a late call. Its client must say when it sends it. */
+    /** It does more than add, and may be late. Its client must say when it sends it. */
     UNDATED,
     /** It names a file whose stamp is below the fence. The writer stores that again. */
     STALE_FILE,

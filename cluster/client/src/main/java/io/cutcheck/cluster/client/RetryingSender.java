@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.cluster.common.ApiHeaders;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -258,7 +259,7 @@ final class RetryingSender implements AutoCloseable {
       if (position.statusCode() != 200) {
         return position;
       }
-      request.header("Cutcheck-Sent-At", JSON.readTree(position.body()).path("position").asText());
+      request.header(ApiHeaders.SENT_AT, JSON.readTree(position.body()).path("position").asText());
     }
     return exchange(server, allowedSilence, deadline, request, reader);
   }

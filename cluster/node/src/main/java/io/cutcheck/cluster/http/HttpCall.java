@@ -25,9 +25,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -259,9 +257,9 @@ public final class HttpCall implements PeerEndpoint.Request {
     return arrival.orElseThrow().by(caller.name(), caller.prefixes(), Clock.SYSTEM.now());
   }
 
-  /** The latest position at which this writing call may have been sent. The body stays unread. */
-  long sentBy() {
-    return arrival.orElseThrow().sentBy();
+  /** The position that this writing call was meant for. The body stays unread. */
+  long sentAt() {
+    return arrival.orElseThrow().sentAt();
   }
 
   void requireClient() throws Unavailable {
@@ -357,20 +355,6 @@ public final class HttpCall implements PeerEndpoint.Request {
     if (memory != null) {
       memory.take(bytes);
     }
-  }
-
-  /**
-   * A client sends its first request as soon as it has connected. If that has come much later, it
-   * was held back, and counts from the connection. Later ones may rightly follow after any time.
-   */
-  long beganAtNanos() {
-    Connection connection = request.getConnectionMetaData().getConnection();
-    long age = System.currentTimeMillis() - connection.getCreatedTimeStamp();
-    long openedAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(age);
-    boolean heldBack =
-        connection.getMessagesIn() <= 1
-            && request.getBeginNanoTime() - openedAtNanos >= ArrivalClock.PROMPT.toNanos();
-    return heldBack ? openedAtNanos : request.getBeginNanoTime();
   }
 
   /** Makes this a writing call. */

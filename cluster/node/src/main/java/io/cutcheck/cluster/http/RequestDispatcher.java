@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
@@ -118,7 +117,7 @@ final class RequestDispatcher extends Handler.Abstract {
     }
     try (CallerMemory.Share share = memoryOf(role).share()) {
       call.chargeTo(share);
-      if (!isClientCall(route)) {
+      if (!route.isForClients()) {
         // Nothing counts these calls, so the connection of any but a peer stays a stranger's.
         route.handler().handle(call);
       } else if (role == Role.READ) {
@@ -160,10 +159,6 @@ final class RequestDispatcher extends Handler.Abstract {
                     : "send a token: Authorization: Bearer TOKEN"));
   }
 
-  private static boolean isClientCall(Route route) {
-    return route.pattern().startsWith("/v1/");
-  }
-
   private void runForReader(Request request, Route route, HttpCall call)
       throws IOException, InterruptedException {
     if (!readersCalls.tryAcquire()) {
@@ -192,8 +187,7 @@ final class RequestDispatcher extends Handler.Abstract {
   private static HttpProblem problem(String pattern, Throwable failure) {
     return switch (failure) {
       case HttpProblem problem -> problem;
-      case Unavailable e ->
-          new HttpProblem(Refusal.is(Refusal.Kind.UNDATED, e) ? 428 : 503, e.getMessage());
+      case Unavailable e -> new HttpProblem(503, e.getMessage());
       case InterruptedException _ -> new HttpProblem(503, "this node is stopping");
       case IOException _, OutOfMemoryError _ -> {
         LOG.warn("{} failed: {}", pattern, failure.toString());

@@ -22,7 +22,16 @@ public final class Routes {
    * @param role what the caller's token must allow, where the cluster has tokens; null for none
    * @param writes whether it is a client's call that may change something
    */
-  public record Route(String method, String pattern, Role role, boolean writes, Handler handler) {}
+  public record Route(String method, String pattern, Role role, boolean writes, Handler handler) {
+    boolean isForClients() {
+      return pattern.startsWith("/v1/");
+    }
+  }
+
+  /** Refuses a call, or passes it on to its route's handler. */
+  public interface Filter {
+    void handle(Route route, HttpCall call) throws IOException, InterruptedException;
+  }
 
   private static final int LISTING_WAIT_SECONDS = 5;
 
@@ -120,20 +129,16 @@ public final class Routes {
     routes.add(new Route(method, pattern, role, writes, handler));
   }
 
-  /** These routes as they are served: each call that writes is first given its arrival. */
-  public Routes timedBy(ArrivalClock arrivals) {
-    var timed = new Routes();
-    timed.namedTokens = namedTokens;
+  /** These routes as they are served: each call of a client first passes the filter. */
+  public Routes behind(Filter filter) {
+    var filtered = new Routes();
+    filtered.namedTokens = namedTokens;
     for (Route route : routes) {
-      timed.routes.add(
-          new Route(
-              route.method(),
-              route.pattern(),
-              route.role(),
-              route.writes(),
-              route.writes() ? call -> arrivals.handle(call, route.handler()) : route.handler()));
+      Handler handler = route.isForClients() ? call -> filter.handle(route, call) : route.handler();
+      filtered.routes.add(
+          new Route(route.method(), route.pattern(), route.role(), route.writes(), handler));
     }
-    return timed;
+    return filtered;
   }
 
   public List<Route> all() {

@@ -73,8 +73,8 @@ record UploadCall(
    * The same for one run. A free name needs no barrier once the node has heard of the call's
    * position: it could be taken just after one too, so the command looks again.
    */
-  UploadTargets.Targets targets(String run, long sentBy) throws Unavailable {
-    if (lookup.catalog().position() >= sentBy) {
+  UploadTargets.Targets targets(String run, long sentAt) throws Unavailable {
+    if (lookup.catalog().position() >= sentAt) {
       UploadTargets.Targets recent = lookup.catalog().readRecent(query(List.of(run)));
       if (recent.places().getFirst().run() == null
           && (suite == null || recent.suite().version() != null)) {

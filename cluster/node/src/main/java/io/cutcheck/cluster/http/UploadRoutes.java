@@ -88,7 +88,7 @@ public final class UploadRoutes {
     long arrivedAt = stages.now();
     UploadCall upload =
         UploadCall.of(call, batch, lookup, intake, UploadCall.origins(call, List.of(run)));
-    UploadTargets.Targets targets = upload.targets(run, call.sentBy());
+    UploadTargets.Targets targets = upload.targets(run, call.sentAt());
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }

@@ -239,18 +239,4 @@ class LateCallsRuleTest {
     assertLate(check);
     assertLate(query);
   }
-
-  @Test
-  void aPlainDeletionOfABatchIsRepeatedFreelyUntilARunThatItLeftIsSentAgain() {
-    client.run(client.upload("r", "b"));
-    client.run(new Pin(client.now(), "r", true));
-    Runnable delete =
-        () -> client.run(client.order(client.now().asUndated(), OrderRow.Kind.DELETE, "b"));
-    delete.run();
-    delete.run();
-    client.run(new Pin(client.now(), "r", false));
-    client.run(client.upload("r", null));
-
-    assertThatThrownBy(delete::run).hasMessageContaining("Cutcheck-Sent-At");
-  }
 }

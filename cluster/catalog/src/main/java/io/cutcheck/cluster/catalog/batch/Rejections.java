@@ -105,7 +105,7 @@ public final class Rejections {
     var unmended = new ArrayList<Rejection>();
     for (String label : labels) {
       if (REJECTIONS.get(tx, batch.id(), label).orElse(null) instanceof Rejection old
-          && (own.contains(label) || !upload.call().isSurelyBefore(old.setAt()))) {
+          && (own.contains(label) || !upload.call().isBefore(old.setAt()))) {
         upload.call().set(tx, old.setAt(), true, "the rejection of " + label);
         remove(tx, batch.name(), label);
         Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? upload.run() : label));

@@ -15,7 +15,15 @@ public record Setting<T>(T value, long at) {
     return new Setting<>(value, 0);
   }
 
+  /** Once a client has said anything, be it to unset the value, a change replaces that. */
   public Setting<T> set(Transaction tx, Call call, T wanted, String what) {
+    return value == null && at == 0
+        ? add(tx, call, wanted, what)
+        : new Setting<>(wanted, call.replace(tx, at, !Objects.equals(value, wanted), what));
+  }
+
+  /** For a change that counts as adding, such as a pin, or the use of a name that is free. */
+  public Setting<T> add(Transaction tx, Call call, T wanted, String what) {
     return new Setting<>(wanted, call.set(tx, at, !Objects.equals(value, wanted), what));
   }
 }

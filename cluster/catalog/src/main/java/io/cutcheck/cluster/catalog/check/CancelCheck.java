@@ -25,10 +25,12 @@ public record CancelCheck(Call call, String run, String name) implements Command
       return 0;
     }
     List<CheckRow> checks = named(tx, stored, name);
+    boolean isWanted =
+        checks.stream().anyMatch(it -> !it.isFinal() && Wishes.of(tx, stored, it).anyWants());
+    call.replace(tx, 0, isWanted, "the request for the check " + name + " of " + run);
     checks.forEach(check -> CheckTable.cancel(tx, call, Wishes.THE_RUN, stored, check));
     if (new CheckId(stored.id(), run, name).isSuite()) {
       // The call that asks for it may still be on its way.
-      call.set(tx, 0, false, "the check");
       Absences.note(tx, CheckTable.CHECKS.key(stored.id(), name));
     }
     return checks.size();

@@ -15,7 +15,8 @@ public record CancelDrain(Call call, List<String> nodes) implements Command<Void
   public Void apply(Transaction tx) {
     DrainList before = DrainList.read(tx);
     List<String> left = without(before.nodes());
-    long at = call.set(tx, before.at(), !left.equals(before.nodes()), "the list of draining nodes");
+    long at =
+        call.replace(tx, before.at(), !left.equals(before.nodes()), "the list of draining nodes");
     new DrainList(left, without(before.givenUp()), at).write(tx);
 
     // Or a drained node, machine or zone would be waited for again once its name is off the list.

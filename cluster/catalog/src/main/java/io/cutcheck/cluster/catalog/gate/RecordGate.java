@@ -44,7 +44,7 @@ public record RecordGate(Call call, String batch, long batchId, String version, 
     boolean hasSeenMore =
         hasOptionsOf(other) && !other.gate().contentHash().equals(gate.contentHash());
     return other.gate().countedAt() > gate.countedAt()
-        || call.isSurelyBefore(other.setAt()) && !hasSeenMore;
+        || call.isBefore(other.setAt()) && !hasSeenMore;
   }
 
   private boolean hasOptionsOf(GateTable.Recorded other) {

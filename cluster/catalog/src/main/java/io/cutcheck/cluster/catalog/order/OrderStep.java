@@ -141,9 +141,9 @@ final class OrderStep {
     tally = tally.plus(checks.isEmpty() ? 0 : 1, 0, 0);
   }
 
-  /** The order is overtaken, unless the member has surely joined since and so was never meant. */
+  /** The order is overtaken, unless the member has joined since and so was never meant. */
   private void passOver(MemberRow member) {
-    tally = tally.plus(0, 0, order.call().isSurelyBefore(member.setAt()) ? 0 : 1);
+    tally = tally.plus(0, 0, order.call().isBefore(member.setAt()) ? 0 : 1);
   }
 
   private boolean isNamed(String version) {

@@ -34,9 +34,7 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
       // What an earlier deletion has left is what its client chose to keep.
       boolean changes = row != null && !row.deleting();
       long lastSet = changes ? Math.max(row.setAt(), Absences.at(tx, key)) : 0;
-      call.set(tx, lastSet, changes, "the batch " + batch);
-      boolean isBack = changes && (!row.deleted() || row.setAt() > Absences.at(tx, key));
-      call.giveUp(tx, key, isBack, "the batch " + batch);
+      call.replace(tx, lastSet, changes, "the batch " + batch);
       Absences.note(tx, key);
     } else {
       call.set(tx, Absences.at(tx, key), row != null, "the batch " + batch);
@@ -59,6 +57,7 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
           .ifPresent(it -> Orders.save(tx, it.overtaken(ClusterState.clock(tx))));
       AuditTrail.note(tx, call, "delete batch", batch);
     } else if (version == null) {
+      call.replace(tx, 0, true, "what the batch " + batch + " has asked for");
       row.requireNoOrder();
       // The call that asks for it may still be on its way.
       Absences.note(tx, key.with(name));

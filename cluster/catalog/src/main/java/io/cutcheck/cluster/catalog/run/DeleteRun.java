@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.run;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
@@ -17,12 +18,12 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
     RunRow old = RunTable.RUNS.get(tx, run).orElse(null);
     List<String> expiredIn = old == null ? ExpiredMembers.batchesOf(tx, run) : List.of();
     boolean exists = old != null || !expiredIn.isEmpty();
-    call.set(
+    // After a forced rebuild the run may yet be found in the store, which this would prevent.
+    call.replace(
         tx,
         old == null ? ExpiredMembers.lastSet(tx, run) : old.lastSet(),
-        exists,
+        exists || Doubt.isOpen(tx),
         "the run " + run);
-    call.giveUp(tx, RunTable.RUNS.key(run), exists, "the run " + run);
     List<String> batches = old == null ? expiredIn : old.batches();
     // The call names no batch, so it speaks only for one that has the run to itself.
     List<String> deprived =

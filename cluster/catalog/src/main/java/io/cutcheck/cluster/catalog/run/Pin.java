@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Setting;
 
 /** Keeps a run beyond the retention time, or no longer. Answers whether there is such a run. */
 public record Pin(Call call, String run, boolean pinned) implements Command<Boolean> {
@@ -13,10 +14,10 @@ public record Pin(Call call, String run, boolean pinned) implements Command<Bool
     if (old == null) {
       return false;
     }
-    RunTable.put(tx, old, old.withPin(old.pin().set(tx, call, pinned, "the pin of " + run)));
-    if (!pinned) {
-      call.giveUp(tx, RunTable.PINNED.key(run), old.isPinned(), "the pin of " + run);
-    }
+    String what = "the pin of " + run;
+    Setting<Boolean> pin =
+        pinned ? old.pin().add(tx, call, true, what) : old.pin().set(tx, call, false, what);
+    RunTable.put(tx, old, old.withPin(pin));
     if (old.isPinned() != pinned) {
       AuditTrail.note(tx, call, pinned ? "pin run" : "unpin run", run);
     }

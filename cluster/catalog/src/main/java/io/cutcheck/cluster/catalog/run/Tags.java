@@ -37,7 +37,7 @@ public record Tags(SortedMap<String, Setting<String>> settings) {
         .forEach(
             (key, value) -> {
               Setting<String> old = all.getOrDefault(key, Setting.initially(null));
-              all.put(key, old.set(tx, call, value, "the tag " + key + " of " + upload.run()));
+              all.put(key, old.add(tx, call, value, "the tag " + key + " of " + upload.run()));
             });
     upload.manifestTags().forEach((key, value) -> all.putIfAbsent(key, Setting.initially(value)));
     return new Tags(all);

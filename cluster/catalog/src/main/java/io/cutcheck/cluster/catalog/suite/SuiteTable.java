@@ -81,7 +81,11 @@ public final class SuiteTable {
   }
 
   static void mean(Transaction tx, Call call, BareName old, String version, int lastNumber) {
-    var meaning = old.meaning.set(tx, call, version, "the suite " + old.name);
+    String what = "the suite " + old.name;
+    Setting<String> meaning =
+        old.meaning.value() == null
+            ? old.meaning.add(tx, call, version, what)
+            : old.meaning.set(tx, call, version, what);
     if (lastNumber == 0) {
       Absences.note(tx, NAMES.key(old.name));
     } else {

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Setting;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,8 +45,9 @@ final class NamedRows<V> {
     } else if (old == null && things.scan(tx).count() >= most) {
       return Creation.FULL;
     }
-    setAt.set(
-        tx, call.set(tx, Absences.at(tx, things.key(name)), old == null, describe(name)), name);
+    // Unlike a run, a token that comes back after its revocation does harm.
+    var presence = new Setting<>(old, old == null ? Absences.at(tx, things.key(name)) : 0);
+    setAt.set(tx, presence.set(tx, call, thing, describe(name)).at(), name);
     if (old != null) {
       return Creation.SAME;
     }
@@ -56,7 +58,7 @@ final class NamedRows<V> {
 
   void remove(Transaction tx, Call call, String name) {
     boolean exists = things.has(tx, name);
-    call.set(tx, setAt.get(tx, name), exists, describe(name));
+    call.replace(tx, setAt.get(tx, name), exists, describe(name));
     Absences.note(tx, things.key(name));
     if (exists) {
       things.delete(tx, name);

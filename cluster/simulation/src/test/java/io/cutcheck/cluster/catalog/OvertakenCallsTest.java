@@ -17,52 +17,44 @@ import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * A call that was dated back may in truth follow what came meanwhile. So it is refused, where one
- * that is known to be late succeeds as if it had come first.
- */
-class GuessedPositionsTest {
+/** A late call that can't undo what came meanwhile succeeds as if it had come first. */
+class OvertakenCallsTest {
   private final Client client = new Client();
 
   @Test
-  void anUploadIsNotAcknowledgedWithoutResumingWhatMayHaveBeenCancelledBeforeIt() {
+  void anUploadResumesNothingThatWasCancelledAfterIt() {
     client.run(client.upload("r", null));
     long early = client.catalog.position();
     client.run(new CancelCheck(client.now(), "r", "s"));
 
-    assertThat(client.send(sentAs(since(early), client.upload("r", null))))
-        .isEqualTo(UploadOutcome.Kind.REFUSED);
-    assertThat(client.send(sentAs(Call.between(early - 1, early), client.upload("r", null))))
+    assertThat(client.send(sentAs(Call.at(early), client.upload("r", null))))
         .isEqualTo(UploadOutcome.Kind.SAME);
     assertThat(client.checks().getFirst().statuses()).isEqualTo("cc");
   }
 
   @Test
-  void norWithoutMendingWhatMayHaveBeenRejectedBeforeIt() {
+  void norDoesItMendWhatWasRejectedAfterIt() {
     long early = client.catalog.position();
     String tar = Client.blob("logs").hash();
     client.run(new Reject(client.now(), "b", null, tar, Rejections.problem("name_taken", ""), ""));
 
-    assertThat(client.send(sentAs(since(early), client.upload("r", "b"))))
-        .isEqualTo(UploadOutcome.Kind.REFUSED);
     assertThat(client.send(sentAs(Call.at(early), client.upload("r", "b"))))
         .isEqualTo(UploadOutcome.Kind.CREATED);
     assertThat(client.batch("b").orElseThrow().counts().rejected()).isOne();
   }
 
   @Test
-  void aBatchsCancellationDoesNotPassOverARunThatMayHaveJoinedBeforeIt() {
+  void aBatchsCancellationPassesOverARunThatHasJoinedAfterIt() {
     client.run(client.upload("first", "b"));
     long early = client.catalog.position();
     client.run(client.upload("second", "b"));
 
-    assertThat(cancel(since(early)).overtaken()).isOne();
     assertThat(cancel(Call.at(early)).overtaken()).isZero();
     assertThat(client.checks()).map(CheckRow::statuses).containsExactly("cc", "rr");
   }
 
   @Test
-  void aBatchsDeletionDoesNotSpareARunThatMayHaveBeenUploadedBeforeIt() {
+  void aBatchsDeletionIsRefusedIfOneOfItsRunsWasUploadedAfterIt() {
     client.run(client.upload("first", "b"));
     client.run(client.upload("second", "b"));
     long early = client.catalog.position();
@@ -70,7 +62,7 @@ class GuessedPositionsTest {
 
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(
-            () -> client.run(new StartOrder(since(early), OrderRow.Kind.DELETE, "b", null)));
+            () -> client.run(new StartOrder(Call.at(early), OrderRow.Kind.DELETE, "b", null)));
     assertThat(client.batch("b").orElseThrow().counts().stored()).isEqualTo(2);
 
     client.run(client.order(OrderRow.Kind.DELETE, "b"));
@@ -84,14 +76,10 @@ class GuessedPositionsTest {
     long early = client.catalog.position();
     client.run(client.upload("other", "c"));
 
-    assertThat(client.send(sentAs(since(early), client.upload("new", "c"))))
+    assertThat(client.send(sentAs(Call.at(early), client.upload("new", "c"))))
         .isEqualTo(UploadOutcome.Kind.CREATED);
-    client.run(new StartOrder(since(early), OrderRow.Kind.DELETE, "b", null));
+    client.run(new StartOrder(Call.at(early), OrderRow.Kind.DELETE, "b", null));
     assertThat(client.stored("r")).isEmpty();
-  }
-
-  private Call since(long early) {
-    return Call.between(early, client.catalog.position());
   }
 
   private OrderRow.Tally cancel(Call call) {
