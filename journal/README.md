@@ -16,6 +16,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [bugs](bugs) | one file for each bug that was found at `54240ace` or since: its cause, fix, test and cost |
 | reading | [reading-logs](reading-logs.md) | learn the shapes of a run's lines, and read them without looking at keys |
 | | [hostile-input](hostile-input.md) | input that is small on the wire and large on the heap |
+| | [other-files](other-files.md) | a manifest, or one rule, in place of guessing which files are logs |
 | | [reading-payments](reading-payments.md) | keep only changes, in few bytes; parse groups of logs in parallel, and merge them in order |
 | | [fixed-costs](fixed-costs.md) | parsing in two passes gained nothing; what fitting need not do for each run |
 | | [small-runs](small-runs.md) | what a question costs before it looks at an event, and why little of that can be kept between runs |

@@ -224,3 +224,10 @@ A review found the 428 of `Api`, `audit/api.py` and `audit/race_clients.py` **st
 
 A review found `LogHistory`, `LogProcessesTest` and two cases of `RebuildTest` weaker, since they forced a rebuild without requiring its refusal first. They now require it; nobody else has checked that yet.
 The same review found `RebuildCommandTest` as strict, and `TreeImportTest` slightly narrower: it compares a binding with the resolved version, and not with `nightly@v1`.
+
+## Other files
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| `quotation-without-a-banner-rejects-run` | its control, a quotation beside the logs and no manifest, is rejected by [the rule](other-files.md) | `OtherFilesTest.besideAManifestItIsNotRead` |
+| `StrayLogsTest` | it accepted copies, quotations and binary files without a manifest | `OtherFilesTest` rejects all that it rejected, but for four files that are text and only named or marked as archives |

@@ -27,3 +27,7 @@ A string without a line break shows a log only if it sets a variable of the run,
 Each line that is compared is parsed once more. A piece of a log, in strings without line breaks, that has none of the signs above can't be told from requests, and is ignored.
 
 Still rejected, since they may be logs: quoted requests that are numbered as a log's events are, an echo whose logger replaces the events' own `ts`, and an echo with added times of over 65,536 lines if only some events had a `ts`.
+
+## Since 4.0
+
+All of this is deleted, for [one rule](../other-files.md). Beside a manifest, or with `--ignore`, no output rejects a run: `OtherFilesTest.besideAManifestItIsNotRead`, with `b.nested`, `b.journal` and `b-json.log`.

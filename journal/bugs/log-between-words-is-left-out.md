@@ -14,12 +14,12 @@ A failed assertion or an example looks the same.
 
 ## Fix
 
-Open. Counting such lines would reject the files `test.txt` and `README.md` that `StrayLogsTest` must accept. A `manifest.json` rejects such a run.
+[One rule](../other-files.md) took the place of all guessing at other files. Without a manifest, any file with a key of a log rejects the run, whatever its name and whatever stands around that key.
 
 ## Test
 
-`open-bugs/log-between-words-is-left-out`, which is expected to fail.
+`OtherFilesTest`: `aFileThatMayHoldALogRejectsTheRunInEveryForm`, with `c.out` and `README.md`.
 
 ## Cost
 
-None.
+A run whose notes or test output quote a log needs a manifest or `--ignore`.

@@ -14,12 +14,12 @@ The output of `cat *.jsonl` or `tail b.jsonl` beside the logs is `malformed`. Af
 
 ## Fix
 
-Open. None was tried. Matching its lines is not enough: that passes over indented JSON and very long lines, so a real log could be left out.
+[One rule](../other-files.md) took the place of all guessing at other files. Beside a manifest no other file is read, and `--ignore` leaves one out. With neither, a quotation is still rejected, with or without a banner, and the message names the ways out.
 
 ## Test
 
-`open-bugs/quotation-without-a-banner-rejects-run`, which is expected to fail.
+`OtherFilesTest`: `besideAManifestItIsNotRead`, with `a.out`. The old reproduction can no longer set up, since its control is a quotation without a manifest.
 
 ## Cost
 
-None.
+See that entry.

@@ -8,7 +8,6 @@ import os
 import re
 import socket
 import ssl
-import tarfile
 import tempfile
 import threading
 import time
@@ -17,6 +16,8 @@ import urllib.parse
 import urllib.request
 import warnings
 from pathlib import Path
+
+from .packing import pack
 
 _WAIT_SECONDS = 20
 _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a load balancer, other nodes answer the probes.
@@ -66,20 +67,22 @@ class Client:
         """Stores a version that leaves the name's meaning alone, and returns that version's name."""
         return self._store_suite("POST", toml, name, "drafts")
 
-    def upload(self, run, logs, *, suite=None, batch=None):
+    def upload(self, run, logs, *, suite=None, batch=None, ignore=()):
         """Stores a folder or tar of logs as a run. Returns once the cluster has it safely.
 
+        ignore: patterns of files in a folder that hold no logs, as --ignore takes them.
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
+        globs = [ignore] if isinstance(ignore, str) else list(ignore)
+        if globs and Path(logs).is_file():
+            raise ValueError(f"{logs} is sent as it is: ignore is for a folder")
         url = _url("runs", run, suite=suite, batch=batch, origin=_origin(Path(logs)) if batch else None)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
             try:
                 if archive.is_dir():
                     archive = Path(scratch, "run.tar")
-                    with tarfile.open(archive, "w", dereference=True) as tar:
-                        real = Path(logs).resolve()
-                        _pack(tar, Path(logs), "run", {real, *real.parents})
+                    pack(Path(logs), archive, globs)
                 archive.open("rb").close()
             except OSError:
                 self._tell_batch(batch, url)
@@ -215,21 +218,6 @@ def _whole(response: http.client.HTTPResponse) -> object:
         return None if response.status == 204 else json.loads(response.read())
     except ValueError as error:
         raise http.client.HTTPException("the answer is cut short, or is no JSON") from error
-
-
-def _pack(tar, folder, name, above):
-    """Leaves out, as the program does, a link that is no log and leads nowhere or back to a folder above it."""
-    for entry in sorted(folder.iterdir()):
-        if re.search(r"\.(jsonl|ndjson|ldjson)|^manifest\.json(\.|$)", entry.name, re.IGNORECASE):
-            if entry.is_socket():  # tarfile would pass over it in silence.
-                raise OSError(f"{entry} is no file")
-        elif entry.is_symlink() and (not entry.exists() or entry.resolve() in above):
-            continue
-        elif entry.is_file() and any(log.exists() and entry.samefile(log) for log in folder.glob("*.jsonl*")):
-            continue  # Its copy would count as a further log.
-        tar.add(entry, f"{name}/{entry.name}", recursive=False)
-        if entry.is_dir():
-            _pack(tar, entry, f"{name}/{entry.name}", above | {entry.resolve()})
 
 
 class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):

@@ -83,6 +83,22 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     assert "r1" in json.dumps(client.batch_summary("night", "safety"))
 
 
+def test_a_file_that_may_hold_a_log_needs_a_manifest_or_a_pattern_unless_the_run_is_acknowledged(nodes, tmp_path):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(leader=True)
+    (run.folder / "dumps").mkdir()
+    (run.folder / "dumps" / "core").write_bytes(bytes(9))
+    client = Client([node["url"] for node in nodes])
+    client.upload("sealed", run.folder)
+
+    (run.folder / "manifest.json").unlink()
+    with pytest.raises(ClusterError, match="dumps/core.*--ignore GLOB"):
+        client.upload("bare", run.folder)
+    client.upload("bare", run.folder, ignore=["./dumps/", "*.jsonl"])
+    with pytest.warns(UserWarning, match="dumps/core"):
+        client.upload("bare", run.folder)
+
+
 def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypatch):
     with RunLog(tmp_path / "run") as run:
         run.process("a").set(leader=True)

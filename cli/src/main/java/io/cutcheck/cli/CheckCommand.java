@@ -88,6 +88,8 @@ final class CheckCommand implements Callable<Integer> {
       description = "Threads to use; verdicts are the same for any number (default: all cores).")
   private int threads = Math.min(MOST_THREADS, Runtime.getRuntime().availableProcessors());
 
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   @Override
@@ -96,7 +98,7 @@ final class CheckCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --threads must be from 1 to " + MOST_THREADS);
     }
     Suite suite = questions.suite();
-    List<RunSource> sources = runs.stream().map(InputFiles::run).toList();
+    List<RunSource> sources = runs.stream().map(ignore::run).toList();
     CheckOptions options =
         CheckOptions.DEFAULT
             .withBudget(budget.steps())

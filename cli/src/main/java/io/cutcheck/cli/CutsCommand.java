@@ -40,6 +40,8 @@ final class CutsCommand implements Callable<Integer> {
 
   @Mixin private SkewOption skewOption;
 
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   @Override
@@ -48,7 +50,7 @@ final class CutsCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
     ClockSkew skew = skewOption.skew().orElse(ClockSkew.UNBOUNDED);
-    Trace trace = Traces.read(InputFiles.run(run), limits.limits(), threads);
+    Trace trace = Traces.read(ignore.run(run), limits.limits(), threads);
     if (new Fitter(trace).skewFault(skew).orElse(null) instanceof String fault) {
       throw new UsageError("cutcheck: " + fault);
     }

@@ -34,12 +34,14 @@ final class ExplainCommand implements Callable<Integer> {
   private Path run;
 
   @Mixin private SuiteOptions questions;
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   @Override
   public Integer call() throws IOException, RejectedRun {
     Suite suite = questions.suite();
-    Trace trace = Traces.read(InputFiles.run(run), limits.limits());
+    Trace trace = Traces.read(ignore.run(run), limits.limits());
     Checker checker = new Checker(trace);
     PrintWriter out = spec.commandLine().getOut();
     ExitCode exit = ExitCode.OK;

@@ -36,11 +36,13 @@ final class InspectCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
 
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   @Override
   public Integer call() throws IOException, RejectedRun {
-    RunSource source = InputFiles.run(run);
+    RunSource source = ignore.run(run);
     PrintWriter out = spec.commandLine().getOut();
     RunSummary summary;
     try {

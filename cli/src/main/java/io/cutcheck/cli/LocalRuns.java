@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.trace.AmbiguousRuns;
 import io.cutcheck.trace.FolderOfRuns;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RunCopies;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,7 +22,8 @@ final class LocalRuns {
    * @param counted whether the runs join a batch. If not, those named one by one are all kept, as
    *     {@code check} keeps them
    */
-  static Map<String, List<Path>> find(List<String> arguments, boolean counted, PrintWriter err)
+  static Map<String, List<Path>> find(
+      List<String> arguments, boolean counted, IgnoredFiles ignored, PrintWriter err)
       throws IOException {
     try {
       var found = new LinkedHashMap<String, List<Path>>();
@@ -30,7 +32,7 @@ final class LocalRuns {
       }
       Map<Path, Path> copies =
           counted || found.keySet().stream().anyMatch(it -> isFolderOfRuns(it, found.get(it)))
-              ? RunCopies.among(found.values().stream().flatMap(List::stream).toList())
+              ? RunCopies.among(found.values().stream().flatMap(List::stream).toList(), ignored)
               : Map.of();
       copies.forEach((copy, run) -> tell(err, copy + " is left out: it is the same run as " + run));
       found.replaceAll((_, runs) -> runs.stream().filter(it -> !copies.containsKey(it)).toList());

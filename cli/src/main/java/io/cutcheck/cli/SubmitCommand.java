@@ -101,6 +101,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private TagOption tags;
 
+  @Mixin private IgnoreOption ignore;
+
   // Gains the verdicts and their exit code (not measured). Off so that an uploader can leave once
   // its runs are safe; exit 0 then says only that. Turn it on wherever the exit code gates
   // something. No journal entry covers it.
@@ -179,7 +181,7 @@ final class SubmitCommand implements Callable<Integer> {
     var uploader =
         new BatchUploader(
             cluster,
-            new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven()),
+            new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven(), ignore.files()),
             declaredRuns != null);
     try (var sender = new RunSender(uploader, parallel > 0 ? parallel : usualParallel())) {
       var inBuckets = new ArrayList<S3Location>();
@@ -260,7 +262,8 @@ final class SubmitCommand implements Callable<Integer> {
 
   private void findRuns() throws IOException {
     List<String> local = runs.stream().filter(run -> !S3Location.isOne(run)).toList();
-    localRuns.putAll(LocalRuns.find(local, batch != null, spec.commandLine().getErr()));
+    localRuns.putAll(
+        LocalRuns.find(local, batch != null, ignore.files(), spec.commandLine().getErr()));
     List<String> names =
         localRuns.values().stream().flatMap(List::stream).map(this::nameOf).toList();
     // In a batch, a run with an illegal name is rejected like any other, so that it is missed.
@@ -305,7 +308,7 @@ final class SubmitCommand implements Callable<Integer> {
         try {
           RunResult result = failureLimit.await(reports.next());
           if (await || result instanceof Rejection) {
-            results.add(result, item.logs());
+            results.add(result, item.logs().map(it -> it.ignoring(ignore.files())));
           } else {
             results.addStored(result);
           }

@@ -46,6 +46,8 @@ final class TestCommand implements Callable<Integer> {
 
   @Mixin private BudgetOption budget;
 
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   private final TerminalColors colors = TerminalColors.ofStandardOutput();
@@ -86,7 +88,8 @@ final class TestCommand implements Callable<Integer> {
       return;
     }
     try {
-      Checker checker = new Checker(Traces.read(RunSource.of(run), limits.limits()));
+      Checker checker =
+          new Checker(Traces.read(RunSource.of(run).ignoring(ignore.files()), limits.limits()));
       CheckOptions how = CheckOptions.DEFAULT.withBudget(budget.steps());
       checker.report("", new Suite(questions), how).verdicts().forEach(it -> judge(it, run));
     } catch (RejectedRun e) {

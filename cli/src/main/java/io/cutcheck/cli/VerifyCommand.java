@@ -57,6 +57,8 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Mixin private SuiteOverrideOptions suiteOptions;
 
+  @Mixin private IgnoreOption ignore;
+
   // Gains an exit 0 that means that everything was confirmed (not measured). Off because the
   // checker is slower than the engine, and may not finish a true verdict. Turn it on for a report
   // that you don't trust. See journal/proofs.md.
@@ -89,7 +91,7 @@ final class VerifyCommand implements Callable<Integer> {
         suite == null
             ? Optional.empty()
             : Optional.of(SuiteFile.read(suite, suiteOptions.overrides()).suite());
-    new ReportVerifier(run, asked, budget, Optional.of(this::engineFor))
+    new ReportVerifier(run, ignore.files(), asked, budget, Optional.of(this::engineFor))
         .verify(
             Files.readAllBytes(report),
             (String name, Finding finding) -> {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
@@ -58,6 +59,8 @@ final class ViewCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "P", description = "On loopback (default: a free one).")
   private int port;
 
+  @Mixin private IgnoreOption ignore;
+
   @Mixin private LimitOptions limits;
 
   @Override
@@ -108,9 +111,11 @@ final class ViewCommand implements Callable<Integer> {
       if (toml.isPresent()) {
         client.putSuite(SUITE, toml.get());
       }
-      String suite = toml.isPresent() ? SUITE : null;
+      var options =
+          new UploadOptions(
+              toml.isPresent() ? SUITE : null, BATCH, Map.of(), false, ignore.files());
       for (Map.Entry<String, Path> run : named.entrySet()) {
-        UploadResult upload = client.upload(run.getKey(), run.getValue(), suite, BATCH);
+        UploadResult upload = client.upload(run.getKey(), run.getValue(), options);
         if (upload instanceof UploadResult.Rejected rejected
             && RunResult.parse(rejected.report().toString().getBytes(UTF_8))
                 instanceof Rejection why) {

@@ -68,6 +68,27 @@ class RunWarningsTest {
   }
 
   @Test
+  void everyCommandThatReadsARunCanIgnoreAFile() throws Exception {
+    Path run = Files.createDirectory(scratch.resolve("run"));
+    Files.writeString(run.resolve("a.jsonl"), LOG);
+    Files.write(run.resolve("core.7"), new byte[9]);
+    assertThat(cutcheck("check", run, "--query", QUERY).exit()).isEqualTo(2);
+    assertThat(cutcheck("check", run, "--query", QUERY, "--ignore", "[").err())
+        .contains("no pattern");
+
+    Ran checked =
+        cutcheck(
+            "check", "--ignore", "core.*", run, "--strict", "--json", "--proofs", "--query", QUERY);
+    assertThat(checked.exit()).isZero();
+    Path report = Files.writeString(scratch.resolve("report.json"), checked.out());
+    assertThat(cutcheck("verify", "--strict", run, report, "--ignore", "core.*").exit()).isZero();
+    assertThat(cutcheck("verify", "--strict", run, report).exit()).isNotZero();
+    assertThat(cutcheck("cuts", run, "--ignore", "core.*").exit()).isZero();
+    assertThat(cutcheck("inspect", run, "--ignore", "core.*").exit()).isZero();
+    assertThat(cutcheck("explain", run, "--query", QUERY, "--ignore", "core.*").exit()).isZero();
+  }
+
+  @Test
   void norIsAManifestThatWasCompressedWithItsLogs() throws Exception {
     for (String name : List.of("manifest.json.gz", "manifest.json.zst", "manifest.json.tmp")) {
       Path run = Files.createTempDirectory(scratch, "run");

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The files of a folder or a tar, readable in any order.
@@ -37,8 +38,8 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
   /** The same for one that is named like a log or a manifest. */
   static final String LIKE_A_LOG = "/misnamed.jsonl.folder";
 
-  /** The same for a file with {@link StrayLogs}. Every version rejects a log that lies so deep. */
-  static final String STRAY = "/has unread logs.jsonl";
+  /** The name's ending of the file that a logging library leaves beside a faulty log. */
+  static final String LACKS_AN_EVENT = ".jsonl.lacks-an-event";
 
   /** That of a link equals its target's. */
   interface Content {
@@ -75,18 +76,57 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
   static Archive of(List<Entry> files, Closeable tar) {
     return new Archive(
         files.stream().filter(file -> matters(file.path)).toList(),
-        files.stream()
-            .filter(file -> !matters(file.path) && !isBlank(file.path, file.size))
-            .toList(),
+        files.stream().filter(file -> !matters(file.path) && file.size > 0).toList(),
         tar);
+  }
+
+  /** Where the logs lie: the top if any does, or else in a tar the top folder of the first. */
+  String home() {
+    String home = "";
+    for (Entry entry : tar == null ? List.<Entry>of() : entries) {
+      String folder = entry.folder();
+      if (Compression.of(entry.name()) == null || entry.name().startsWith(AppleDouble.PREFIX)) {
+        continue;
+      }
+      if (folder.isEmpty()) {
+        return "";
+      }
+      int slash = folder.indexOf('/');
+      if (home.isEmpty() && slash > 0 && slash == folder.length() - 1 && !folder.equals("../")) {
+        home = folder;
+      }
+    }
+    return home;
+  }
+
+  boolean hasManifest() {
+    String manifest = home() + Manifest.FILE;
+    return entries.stream().anyMatch(entry -> entry.path.equals(manifest));
+  }
+
+  Archive without(IgnoredFiles ignored) {
+    if (ignored.isEmpty()) {
+      return this;
+    }
+    String home = home();
+    Predicate<Entry> kept =
+        file ->
+            !ignored.covers(file.path.substring(file.path.startsWith(home) ? home.length() : 0));
+    return new Archive(
+        entries.stream().filter(kept).toList(), others.stream().filter(kept).toList(), tar);
+  }
+
+  /** The path of the folder or file that a mark stands for. Any other path stays as it is. */
+  static String withoutMark(String path) {
+    return path.endsWith(UNREADABLE) || path.endsWith(LIKE_A_LOG)
+        ? path.substring(0, path.lastIndexOf('/'))
+        : path;
   }
 
   /** What a tar must have to get the same report. */
   List<Entry> packed(Runnable progressHook) throws IOException {
     var files = new ArrayList<>(entries);
-    for (String path : StrayLogs.among(others, this, progressHook)) {
-      files.add(new Entry(path + STRAY, 0, InputStream::nullInputStream));
-    }
+    OtherFiles.breaches(others, this, progressHook).forEach(it -> files.add(it.standIn()));
     return files;
   }
 
@@ -116,11 +156,13 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     for (Path above = folder.toRealPath(); above != null; above = above.getParent()) {
       seen.add(above);
     }
-    list(folder.toRealPath(), "", entries, seen);
+    boolean hasManifest = Files.isRegularFile(folder.resolve(Manifest.FILE));
+    list(folder.toRealPath(), "", entries, seen, hasManifest);
     return of(entries, null);
   }
 
-  private static void list(Path folder, String prefix, List<Entry> entries, Set<Path> seen)
+  private static void list(
+      Path folder, String prefix, List<Entry> entries, Set<Path> seen, boolean hasManifest)
       throws IOException, RejectedRun {
     var subfolders = new TreeMap<String, Path>();
     try (var children = Files.newDirectoryStream(folder)) {
@@ -131,7 +173,10 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
                 ? Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)
                 : Files.isDirectory(child);
         boolean isFile = Files.isRegularFile(child);
-        if (isFile && (matters(path) || Files.isReadable(child))) {
+        if (isFile && hasManifest && !matters(path)) {
+          continue;
+        }
+        if (isFile && (isNameOfAPart(path) || Files.isReadable(child))) {
           entries.add(
               new Entry(
                   path,
@@ -153,7 +198,7 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     // In order, so that a folder with two names always goes by the same.
     for (var subfolder : subfolders.entrySet()) {
       if (seen.add(subfolder.getValue().toRealPath())) {
-        list(subfolder.getValue(), subfolder.getKey(), entries, seen);
+        list(subfolder.getValue(), subfolder.getKey(), entries, seen, hasManifest);
       }
     }
   }
@@ -179,11 +224,6 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
         || name.contains(".ndjson")
         || name.contains(".ldjson")
         || (name + ".").startsWith(Manifest.FILE + ".");
-  }
-
-  /** Whether it is empty, and was not meant to be an archive. */
-  static boolean isBlank(String path, long size) {
-    return size == 0 && !StrayLogs.isNamedAsAnArchive(path);
   }
 
   static void requireFew(List<Entry> entries) throws RejectedRun {

@@ -61,15 +61,9 @@ public final class FolderOfRuns {
 
   /** Whether a file among runs counts as one. Only its content can show that it does not. */
   static boolean mayBeRun(String name, Archive.Content file) {
-    if (!name.startsWith(AppleDouble.PREFIX)
-        && (Archive.matters(name) || ARCHIVE_SUFFIX.matcher(name).find())) {
-      return true;
-    }
-    try (FileContent content = FileContent.of(file.open())) {
-      return content.kind().mayHoldLogs() && content.kind() != FileContent.Kind.ONLY_INIT;
-    } catch (IOException _) {
-      return true;
-    }
+    return !name.startsWith(AppleDouble.PREFIX)
+            && (Archive.matters(name) || ARCHIVE_SUFFIX.matcher(name).find())
+        || FileSignature.mayHoldLogs(file);
   }
 
   /** What is no proper run counts too, such as a link that leads nowhere, so that it is missed. */
@@ -85,7 +79,8 @@ public final class FolderOfRuns {
       return false;
     }
     try (Archive files = Archive.ofFolder(child)) {
-      return files.packed(() -> {}).stream().anyMatch(file -> Compression.of(file.name()) != null);
+      return files.entries().stream().anyMatch(file -> Compression.of(file.name()) != null)
+          || files.others().stream().anyMatch(file -> mayBeRun(file.name(), file.content()));
     } catch (RejectedRun _) {
       return true;
     }

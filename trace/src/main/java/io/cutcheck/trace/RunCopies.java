@@ -44,7 +44,8 @@ public final class RunCopies {
    *
    * @throws AmbiguousRuns if two in one folder are named like copies, but differ
    */
-  public static Map<Path, Path> among(List<Path> paths) throws IOException, AmbiguousRuns {
+  public static Map<Path, Path> among(List<Path> paths, IgnoredFiles ignored)
+      throws IOException, AmbiguousRuns {
     var runs = new ArrayList<Listed>();
     for (Path path : paths) {
       runs.add(Listed.of(path));
@@ -64,17 +65,18 @@ public final class RunCopies {
     for (List<Listed> alike : byStem.values()) {
       // A cluster counts one name once.
       if (alike.stream().anyMatch(run -> !run.name().equals(alike.getFirst().name()))) {
-        compare(alike, copies);
+        compare(alike, ignored, copies);
       }
     }
     return copies;
   }
 
-  private static void compare(List<Listed> alike, Map<Path, Path> copies) throws AmbiguousRuns {
+  private static void compare(List<Listed> alike, IgnoredFiles ignored, Map<Path, Path> copies)
+      throws AmbiguousRuns {
     var byContent = new HashMap<List<?>, Listed>();
     var byFolder = new HashMap<Path, Listed>();
     for (Listed run : alike) {
-      Optional<List<?>> content = contentOf(run.path());
+      Optional<List<?>> content = contentOf(RunSource.of(run.path()).ignoring(ignored));
       if (content.isEmpty()) {
         continue;
       }
@@ -88,8 +90,7 @@ public final class RunCopies {
     }
   }
 
-  static Optional<List<?>> contentOf(Path run) {
-    RunSource source = RunSource.of(run);
+  static Optional<List<?>> contentOf(RunSource source) {
     try {
       return Optional.of(
           List.of(

@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
@@ -17,25 +18,21 @@ final class RunFiles implements Closeable {
     }
   }
 
-  private static final String STRAY =
-      "is a log by its content, or an archive that may hold logs, and would be left out: put each"
-          + " log beside the others as <process>.jsonl, or move this file out of the run";
-
   private final Archive archive;
   private final Runnable progressHook;
   final Runnable heapCheck;
   private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
-  private final boolean accepted;
+  private final RunSource.Standing standing;
   private final List<Archive.Entry> ignored = new ArrayList<>();
-  private final List<String> strays = new ArrayList<>();
+  private final List<String> breaches = new ArrayList<>();
   private final TreeMap<String, Log> logs = new TreeMap<>();
   private Archive.Entry manifest;
   private String home;
 
   private RunFiles(Archive archive, RunSource source, Limits limits) {
     this.limits = limits;
-    this.accepted = source.accepted;
+    this.standing = source.standing;
     this.heapCheck = source.heapCheck;
     this.progressHook =
         () -> {
@@ -73,17 +70,15 @@ final class RunFiles implements Closeable {
         entries.add(entry);
       }
     }
-    home = archive.tar() != null ? home(entries) : "";
+    home = archive.home();
     for (Archive.Entry entry : entries) {
       String shown = shown(entry.path());
       Compression compression = Compression.of(entry.name());
       boolean atHome = entry.folder().equals(home);
-      if (!accepted && entry.name().endsWith(".jsonl.lacks-an-event")) {
+      if (standing != RunSource.Standing.STORED && entry.name().endsWith(Archive.LACKS_AN_EVENT)) {
         malformed(shown, "its log lacks an event, since a call to log one has failed");
       } else if (compression == null && !(atHome && entry.name().equals(Manifest.FILE))) {
         ignored.add(entry);
-      } else if (entry.path().endsWith(Archive.STRAY)) {
-        malformed(shown.replace(Archive.STRAY, ""), STRAY);
       } else if (!atHome) {
         malformed(shown, "a log must lie with the others, at the top or in a tar's one top folder");
       } else if (entry.content() == null) {
@@ -108,38 +103,24 @@ final class RunFiles implements Closeable {
     }
   }
 
-  /** Rejects a run that has {@link StrayLogs}. It may have to unpack large files. */
+  /** Applies the rule of {@link OtherFiles}, for which it may have to read large files. */
   void examineOthers() throws IOException, RejectedRun {
-    var files = new ArrayList<Archive.Entry>(accepted ? List.of() : ignored);
+    var files = new ArrayList<>(ignored);
     files.addAll(archive.others());
-    StrayLogs.among(files, archive, progressHook).forEach(path -> strays.add(shown(path)));
-    if (!accepted) {
-      strays.forEach(file -> malformed(file, STRAY));
-      RejectedRun.throwIfAny(problems);
+    files.sort(Comparator.comparing(Archive.Entry::path));
+    for (OtherFiles.Breach breach : OtherFiles.breaches(files, archive, progressHook)) {
+      String file = shown(breach.path());
+      if (standing == RunSource.Standing.NEW) {
+        malformed(file, breach.message());
+      } else {
+        breaches.add("the file " + BadLogException.quote(file) + " " + breach.message());
+      }
     }
+    RejectedRun.throwIfAny(problems);
   }
 
   private String shown(String path) {
     return path.substring(path.startsWith(home) ? home.length() : 0);
-  }
-
-  /** The top if a log lies there; otherwise the top folder of the first log that has one. */
-  private static String home(List<Archive.Entry> entries) {
-    String home = "";
-    for (Archive.Entry entry : entries) {
-      String folder = entry.folder();
-      if (Compression.of(entry.name()) == null) {
-        continue;
-      }
-      if (folder.isEmpty()) {
-        return "";
-      }
-      int slash = folder.indexOf('/');
-      if (home.isEmpty() && slash > 0 && slash == folder.length() - 1 && !folder.equals("../")) {
-        home = folder;
-      }
-    }
-    return home;
   }
 
   private void add(Log log) {
@@ -173,8 +154,7 @@ final class RunFiles implements Closeable {
   }
 
   List<String> warnings() {
-    var warnings = new ArrayList<String>();
-    strays.forEach(file -> warnings.add("the file " + BadLogException.quote(file) + " " + STRAY));
+    var warnings = new ArrayList<>(breaches);
     for (Archive.Entry file : ignored.subList(0, Math.min(ignored.size(), Problem.MOST))) {
       warnings.add(warningOf(shown(file.path())));
     }

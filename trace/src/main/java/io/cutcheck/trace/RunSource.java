@@ -3,11 +3,11 @@ package io.cutcheck.trace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Where a run's files are. Holds nothing open, and can be read any number of times. */
 public final class RunSource {
@@ -15,19 +15,26 @@ public final class RunSource {
     Archive open(Limits limits) throws IOException, RejectedRun;
   }
 
+  /** What a cluster has promised for these logs. */
+  enum Standing {
+    NEW,
+    REPEATED,
+    STORED
+  }
+
   final Runnable progressHook;
   final Runnable heapCheck;
-  final boolean accepted;
+  final Standing standing;
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
-    this(name, opener, () -> {}, () -> {}, false);
+    this(name, opener, () -> {}, () -> {}, Standing.NEW);
   }
 
   private RunSource(
-      String name, Opener opener, Runnable progressHook, Runnable heapCheck, boolean accepted) {
-    this.accepted = accepted;
+      String name, Opener opener, Runnable progressHook, Runnable heapCheck, Standing standing) {
+    this.standing = standing;
     this.heapCheck = heapCheck;
     this.progressHook = progressHook;
     this.name = name;
@@ -60,18 +67,14 @@ public final class RunSource {
     return new RunSource(name, _ -> Archive.ofFiles(files));
   }
 
-  /** Whether a file with this path can bear on the run's report. */
+  /** Whether a file with this path bears on the run's report, whatever it has in it. */
   public static boolean matters(String path) {
     return Archive.matters(path);
   }
 
-  /** Whether a file with any other path can. May read all of it, and closes it. */
-  public static boolean mayHoldLogs(InputStream file) throws IOException {
-    try (FileContent content = FileContent.of(file)) {
-      return content.kind().mayHoldLogs()
-          || content.kind() != FileContent.Kind.PROGRAM
-              && EmbeddedLines.ofText(content.plain(), _ -> true).showALog();
-    }
+  /** Whether a folder with these paths has a manifest, so that its other files are not read. */
+  public static boolean hasManifest(Set<String> paths) {
+    return paths.contains(Manifest.FILE);
   }
 
   /** Files in memory, such as {@code "n1.jsonl"} with its text. */
@@ -91,17 +94,30 @@ public final class RunSource {
    * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
    */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, opener, hook, heapCheck, accepted);
+    return new RunSource(name, opener, hook, heapCheck, standing);
   }
 
   /** Calls the check before each buffer is read, and before each column is merged. It may throw. */
   public RunSource withHeapCheck(Runnable check) {
-    return new RunSource(name, opener, progressHook, check, accepted);
+    return new RunSource(name, opener, progressHook, check, standing);
   }
 
-  /** A run that is stored. It stays readable, with a warning, if it has logs under other names. */
+  /** The same run without these files. */
+  public RunSource ignoring(IgnoredFiles ignored) {
+    return new RunSource(
+        name, limits -> open(limits).without(ignored), progressHook, heapCheck, standing);
+  }
+
+  /** Logs that a cluster has acknowledged, sent again. {@link OtherFiles} only earn a warning. */
+  public RunSource asRepeated() {
+    return standing == Standing.STORED
+        ? this
+        : new RunSource(name, opener, progressHook, heapCheck, Standing.REPEATED);
+  }
+
+  /** A run that is stored. It stays readable, with a warning, whatever lies beside its logs. */
   public RunSource asAccepted() {
-    return new RunSource(name, opener, progressHook, heapCheck, true);
+    return new RunSource(name, opener, progressHook, heapCheck, Standing.STORED);
   }
 
   public String name() {

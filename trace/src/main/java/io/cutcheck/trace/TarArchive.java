@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import io.cutcheck.trace.Archive.Entry;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -176,7 +177,7 @@ final class TarArchive {
     String path = normalise(header.getName());
     noteFolderLikeALog(header.isDirectory() ? path + "/" : path);
     if (header.isDirectory()
-        || Archive.isBlank(path, size) && !header.isLink() && !Archive.matters(path)) {
+        || size == 0 && !header.isLink() && !header.isSparse() && !Archive.matters(path)) {
       return;
     }
     if (path.length() > MOST_PATH_CHARS) {
@@ -194,6 +195,10 @@ final class TarArchive {
       if (Archive.matters(path)) {
         boundaries.addAll(List.of(start, start + size));
       }
+    }
+    if (header.isSparse() && !Archive.isNameOfAPart(path)) {
+      // Its holes read as zero bytes, and no more need be known of it.
+      entry = new Entry(path, 1, () -> new ByteArrayInputStream(new byte[1]));
     }
     contentBytes += entry.size();
     if (Compression.of(entry.name()) instanceof Compression kind && kind != Compression.NONE) {

@@ -180,7 +180,8 @@ class FolderOfRunsTest {
     run(night.resolve("run2"), "n1");
     Path copy = tar(original, night.resolve(name));
 
-    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night))).isEqualTo(Map.of(copy, original));
+    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night), IgnoredFiles.NONE))
+        .isEqualTo(Map.of(copy, original));
   }
 
   @Test
@@ -189,7 +190,7 @@ class FolderOfRunsTest {
     Path link = Files.createSymbolicLink(night.resolve("last"), original);
     Path tar = tar(original, scratch.resolve("seed-1.tar"));
 
-    assertThat(RunCopies.among(List.of(link, tar, original)))
+    assertThat(RunCopies.among(List.of(link, tar, original), IgnoredFiles.NONE))
         .isEqualTo(Map.of(link, original, tar, original));
   }
 
@@ -197,10 +198,10 @@ class FolderOfRunsTest {
   void whatDiffersOrCanNotBeReadIsNeverLeftOut() throws Exception {
     twoRunsAndANote();
     Files.writeString(night.resolve("run1.tar.gz"), "packed somehow");
-    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night))).isEmpty();
+    assertThat(RunCopies.among(FolderOfRuns.everyRunIn(night), IgnoredFiles.NONE)).isEmpty();
 
     tar(night.resolve("run2"), night.resolve("run1.tar"));
-    assertThatThrownBy(() -> RunCopies.among(FolderOfRuns.everyRunIn(night)))
+    assertThatThrownBy(() -> RunCopies.among(FolderOfRuns.everyRunIn(night), IgnoredFiles.NONE))
         .hasMessageContaining("run1.tar are named like one run, but their files differ");
   }
 

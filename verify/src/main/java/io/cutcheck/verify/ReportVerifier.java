@@ -9,6 +9,7 @@ import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
@@ -34,12 +35,17 @@ import java.util.regex.Pattern;
  * Checks a whole report against the raw logs.
  *
  * @param logs a folder of logs, or a tar of one
+ * @param ignored the files that were declared to be no part of the run
  * @param suite the suite that the report must answer, if it is known
  * @param budget the steps that one verdict may take
  * @param engine decides a run's questions, for a {@link SecondOpinion}
  */
 public record ReportVerifier(
-    Path logs, Optional<Suite> suite, long budget, Optional<Function<Trace, Engine>> engine) {
+    Path logs,
+    IgnoredFiles ignored,
+    Optional<Suite> suite,
+    long budget,
+    Optional<Function<Trace, Engine>> engine) {
   /** The subject of a finding that is about no single verdict. */
   public static final String REPORT = "(report)";
 
@@ -62,7 +68,7 @@ public record ReportVerifier(
 
   /** The checker alone. */
   public ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
-    this(logs, suite, budget, Optional.empty());
+    this(logs, IgnoredFiles.NONE, suite, budget, Optional.empty());
   }
 
   /**
@@ -78,7 +84,7 @@ public record ReportVerifier(
       return;
     }
     try {
-      RunSource source = RunSource.of(logs);
+      RunSource source = RunSource.of(logs).ignoring(ignored);
       boolean mayBeStored =
           result instanceof Report it
               && !(it.engine().equals(Report.ENGINE) && it.warnings().isEmpty());

@@ -87,7 +87,9 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
 
     var results = new HashMap<String, NamedResult>();
     List<RunSource> left =
-        folders.entrySet().stream().map(it -> RunSource.of(it.getKey(), it.getValue())).toList();
+        folders.entrySet().stream()
+            .map(it -> RunSource.of(it.getKey(), it.getValue()).ignoring(options.ignored()))
+            .toList();
     for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
       var origins = new ArrayList<UploadOrigin>();
@@ -138,7 +140,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
   private PackedRun pack(String run, Path logs)
       throws IOException, RejectedRun, InterruptedException {
     try {
-      return PackedRun.of(logs);
+      return PackedRun.of(logs, options.ignored());
     } catch (IOException | RejectedRun e) {
       tellBatch(run, Origins.of(logs), e);
       throw e;
@@ -177,7 +179,8 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
   private BatchUploader withoutTags() {
     return new BatchUploader(
         cluster,
-        new UploadOptions(options.suite(), options.batch(), Map.of(), options.altered()),
+        new UploadOptions(
+            options.suite(), options.batch(), Map.of(), options.altered(), options.ignored()),
         isSizeDeclared);
   }
 
@@ -197,13 +200,12 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
   private NamedResult send(String run, BodyPublisher tar, S3Location from, UploadOrigin origin)
       throws IOException, InterruptedException {
     String message = "on a cluster, a name must match " + NameRule.RULE;
+    QueryString parameters = options.parameters(true).add("from", from).add("origin", origin);
+    if (from != null) {
+      options.ignored().globs().forEach(glob -> parameters.add("ignore", glob));
+    }
     try {
-      NamedResult result =
-          cluster.put(
-              run,
-              tar,
-              options.parameters(true).add("from", from).add("origin", origin),
-              options.batch());
+      NamedResult result = cluster.put(run, tar, parameters, options.batch());
       if (NameRule.isValid(run)) {
         return result;
       }

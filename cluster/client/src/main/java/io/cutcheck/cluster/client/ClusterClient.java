@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.net.URI;
@@ -65,9 +66,14 @@ public final class ClusterClient implements AutoCloseable {
   /** Uploads a folder or a tar. The suite and the batch may be null. */
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
-    try (PackedRun packed = PackedRun.of(logs)) {
-      var parameters = new QueryString().add("suite", suite).add("origin", Origins.of(logs));
-      return put(run, packed.body(), parameters, batch).result();
+    return upload(run, logs, new UploadOptions(suite, batch, Map.of(), false, IgnoredFiles.NONE));
+  }
+
+  public UploadResult upload(String run, Path logs, UploadOptions options)
+      throws IOException, InterruptedException {
+    try (PackedRun packed = PackedRun.of(logs, options.ignored())) {
+      QueryString parameters = options.parameters(false).add("origin", Origins.of(logs));
+      return put(run, packed.body(), parameters, options.batch()).result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.client;
 
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.TarCompression;
@@ -33,7 +34,8 @@ record PackedRun(Path file, boolean temporary, long checksum) implements Closeab
     void write(OutputStream out) throws IOException, RejectedRun;
   }
 
-  static PackedRun of(Path folderOrTar) throws IOException, RejectedRun, InterruptedException {
+  static PackedRun of(Path folderOrTar, IgnoredFiles ignored)
+      throws IOException, RejectedRun, InterruptedException {
     if (Files.exists(folderOrTar)
         && !Files.isDirectory(folderOrTar)
         && !Files.isRegularFile(folderOrTar)) {
@@ -42,8 +44,8 @@ record PackedRun(Path file, boolean temporary, long checksum) implements Closeab
     PACKING.acquire();
     try {
       return compressed(
-          Files.isDirectory(folderOrTar)
-              ? write(out -> Traces.writeTar(RunSource.of(folderOrTar), out))
+          Files.isDirectory(folderOrTar) || !ignored.isEmpty()
+              ? write(out -> Traces.writeTar(RunSource.of(folderOrTar).ignoring(ignored), out))
               : new PackedRun(folderOrTar, false, 0));
     } finally {
       PACKING.release();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -24,7 +25,7 @@ class PackedRunTest {
     Path log =
         Files.writeString(folder.resolve("a.jsonl"), "{\"label\":\"tick\"}\n".repeat(300_000));
     Path sent;
-    try (PackedRun packed = PackedRun.of(folder)) {
+    try (PackedRun packed = PackedRun.of(folder, IgnoredFiles.NONE)) {
       sent = packed.file();
       assertThat(Files.size(sent)).isLessThan(Files.size(log) / 10);
       assertThat(digest(sent)).isEqualTo(digest(folder));
@@ -35,7 +36,7 @@ class PackedRunTest {
   @Test
   void aTarThatTheDiskHasChangedIsNotSentWhole() throws Exception {
     Files.writeString(folder.resolve("a.jsonl"), "{}\n");
-    try (PackedRun packed = PackedRun.of(folder)) {
+    try (PackedRun packed = PackedRun.of(folder, IgnoredFiles.NONE)) {
       byte[] tar = Files.readAllBytes(packed.file());
       assertThat(sent(packed).join()).isEqualTo(tar.length);
 
@@ -79,7 +80,7 @@ class PackedRunTest {
   @Test
   void aPipeOrADeviceIsNotSentAsAnEmptyTar() {
     assertThatIOException()
-        .isThrownBy(() -> PackedRun.of(Path.of("/dev/null")))
+        .isThrownBy(() -> PackedRun.of(Path.of("/dev/null"), IgnoredFiles.NONE))
         .withMessageContaining("pipe");
   }
 
@@ -91,7 +92,7 @@ class PackedRunTest {
       try (var out = Files.newOutputStream(tar)) {
         Traces.writeTar(RunSource.of(folder), out);
       }
-      try (PackedRun packed = PackedRun.of(tar)) {
+      try (PackedRun packed = PackedRun.of(tar, IgnoredFiles.NONE)) {
         assertThat(packed.temporary()).as("compressed").isEqualTo(events > 1);
       }
       assertThat(digest(tar)).isEqualTo(digest(folder));

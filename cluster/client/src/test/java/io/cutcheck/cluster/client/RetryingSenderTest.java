@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.S3Location;
+import io.cutcheck.trace.IgnoredFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -55,7 +56,7 @@ class RetryingSenderTest {
   @Test
   void anEmptyPatternIsSentOnlyIfNoSizeIsDeclared() throws Exception {
     S3Location pattern = S3Location.parse("s3://logs/night/*");
-    var options = new UploadOptions("s", "b", Map.of(), false);
+    var options = new UploadOptions("s", "b", Map.of(), false, IgnoredFiles.NONE);
     try (var cluster = new ClusterClient(List.of(answering(404)))) {
       servers.getFirst().createContext("/v1/cluster/position", call -> answer(call, 200));
       servers.getFirst().createContext("/v1/runs", call -> answer(call, 400));

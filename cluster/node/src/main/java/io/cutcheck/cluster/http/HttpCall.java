@@ -13,6 +13,7 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.reports.ForeignNames;
 import io.cutcheck.query.Json;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RunTags;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -92,6 +93,15 @@ public final class HttpCall implements PeerEndpoint.Request {
   public Map<String, String> tags() {
     try {
       return RunTags.parse(parameters().getValuesOrEmpty("tag"));
+    } catch (IllegalArgumentException e) {
+      throw new HttpProblem(400, e.getMessage());
+    }
+  }
+
+  /** The {@code ignore} parameters, each a pattern of file names. */
+  IgnoredFiles ignoredFiles() {
+    try {
+      return new IgnoredFiles(parameters().getValuesOrEmpty("ignore"));
     } catch (IllegalArgumentException e) {
       throw new HttpProblem(400, e.getMessage());
     }

@@ -157,7 +157,7 @@ public final class UploadRoutes {
     }
     try {
       return sources
-          .fetch(from.get(), mostTarBytes)
+          .fetch(from.get(), call.ignoredFiles(), mostTarBytes)
           .orElseThrow(() -> HttpProblem.notFound("tar or folder of logs at " + from.get()));
     } catch (SourceBuckets.NotAllowed e) {
       throw new HttpProblem(403, "the logs could not be fetched: " + e.getMessage());

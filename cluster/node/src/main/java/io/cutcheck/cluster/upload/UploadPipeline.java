@@ -62,9 +62,11 @@ public record UploadPipeline(
       throws RejectedRun, IOException, InterruptedException {
     try (ValidatedRun valid =
             tar.<ValidatedRun, RejectedRun, InterruptedException>read(
-                file ->
-                    validator.validate(
-                        upload.reading(TraceLoader.logs(upload.run(), file)), estimate, queued));
+                file -> {
+                  RunSource logs = upload.reading(TraceLoader.logs(upload.run(), file));
+                  return validator.validate(
+                      lost == null ? logs : logs.asRepeated(), estimate, queued);
+                });
         Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
       long validatedAt = stages.now();
@@ -124,7 +126,7 @@ public record UploadPipeline(
       if (!validator.sameLogs(logs, run)) {
         return Optional.empty();
       }
-      warnings = validator.validateRepeat(logs, run);
+      warnings = validator.validateRepeat(logs.asRepeated(), run);
     }
     String digest =
         upload.batch() == null

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.s3;
 
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
@@ -7,13 +8,17 @@ import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFile;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.IgnoredFiles;
+import io.cutcheck.trace.OtherFiles;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +36,7 @@ public final class SourceBuckets {
   private static final int DOWNLOADS_AT_ONCE = 16;
 
   /** What the reading of a file has shown. None of the file is kept. */
-  private record Examined(boolean mayHoldLogs) implements Closeable {
+  private record Examined(Optional<String> evidence) implements Closeable {
     @Override
     public void close() {
       // Nothing to free.
@@ -73,11 +78,11 @@ public final class SourceBuckets {
   }
 
   /** A tar, or a folder of logs packed as one. Empty if there is neither. */
-  public Optional<ReceivedUpload> fetch(S3Location run, long mostBytes)
+  public Optional<ReceivedUpload> fetch(S3Location run, IgnoredFiles ignored, long mostBytes)
       throws IOException, RejectedRun {
     requireAllowed(run);
     try {
-      return fetchTarOrFolder(run, mostBytes);
+      return fetchTarOrFolder(run, ignored, mostBytes);
     } catch (ContentEncoding.Undecodable e) {
       RejectedRun rejected =
           new RejectedRun(List.of(new Problem(Problem.Code.MALFORMED, e.getMessage(), null, 0)));
@@ -86,18 +91,39 @@ public final class SourceBuckets {
     }
   }
 
-  private Optional<ReceivedUpload> fetchTarOrFolder(S3Location run, long mostBytes)
-      throws IOException, RejectedRun {
+  private Optional<ReceivedUpload> fetchTarOrFolder(
+      S3Location run, IgnoredFiles ignored, long mostBytes) throws IOException, RejectedRun {
     Optional<ReceivedUpload> tar = Optional.empty();
     if (!run.key().isEmpty()) {
       S3Bucket parent = service.orElseThrow().open(run.parent());
       S3Bucket.Listed listed = parent.listed(run.name());
       tar = parent.getChecked(run.name(), listed, in -> scratch.upload(in, mostBytes));
     }
-    return tar.isPresent() ? tar : fetchFolder(run, mostBytes);
+    if (tar.isEmpty()) {
+      return fetchFolder(run, ignored, mostBytes);
+    }
+    if (ignored.isEmpty()) {
+      return tar;
+    }
+    try (ReceivedUpload whole = tar.get()) {
+      return Optional.of(
+          whole
+              .hashed()
+              .<ReceivedUpload, RejectedRun, RuntimeException>read(
+                  file -> pack(RunSource.of(run.name(), file).ignoring(ignored), mostBytes)));
+    }
   }
 
-  private Optional<ReceivedUpload> fetchFolder(S3Location run, long mostBytes)
+  private ReceivedUpload pack(RunSource run, long mostBytes) throws IOException, RejectedRun {
+    ReceivedUpload tar = scratch.upload(out -> Traces.writeTar(run, out));
+    if (tar.bytes() > mostBytes) {
+      tar.close();
+      throw new TooLarge(mostBytes);
+    }
+    return tar;
+  }
+
+  private Optional<ReceivedUpload> fetchFolder(S3Location run, IgnoredFiles ignored, long mostBytes)
       throws IOException, RejectedRun {
     S3Bucket bucket = service.orElseThrow().open(run);
     Map<String, S3Bucket.Listed> paths = bucket.paths(MOST_ENTRIES + 1);
@@ -110,18 +136,10 @@ public final class SourceBuckets {
     }
     var files = new ConcurrentHashMap<String, HashedFile>();
     try {
-      downloadAll(bucket, paths, files, mostBytes);
+      downloadAll(bucket, paths, ignored, files, mostBytes);
       requireSame(bucket, paths, bucket.paths(MOST_ENTRIES + 1));
-      ReceivedUpload tar =
-          ScratchFile.readAll(
-              files,
-              logs ->
-                  scratch.upload(out -> Traces.writeTar(RunSource.ofPaths(run.name(), logs), out)));
-      if (tar.bytes() > mostBytes) {
-        tar.close();
-        throw new TooLarge(mostBytes);
-      }
-      return Optional.of(tar);
+      return Optional.of(
+          ScratchFile.readAll(files, logs -> pack(RunSource.ofPaths(run.name(), logs), mostBytes)));
     } finally {
       for (HashedFile file : files.values()) {
         file.close();
@@ -132,6 +150,7 @@ public final class SourceBuckets {
   private void downloadAll(
       S3Bucket bucket,
       Map<String, S3Bucket.Listed> listed,
+      IgnoredFiles ignored,
       Map<String, HashedFile> files,
       long mostBytes)
       throws IOException {
@@ -139,25 +158,29 @@ public final class SourceBuckets {
     Function<String, Boolean> download =
         name -> {
           try {
-            if (!bearsOnTheRun(bucket, name, listed.get(name))) {
-              return false;
-            }
-            HashedFile log =
-                bucket
-                    .getChecked(name, listed.get(name), in -> scratch.spool(in, bytesLeft.get()))
-                    .orElseThrow(
-                        () ->
-                            new Unavailable(
-                                bucket.location() + "/" + name + " has just been removed"));
-            files.put(name, log);
-            bytesLeft.addAndGet(-log.blob().bytes());
-            return true;
+            Optional<HashedFile> file =
+                RunSource.matters(name)
+                    ? Optional.of(
+                        get(
+                            bucket,
+                            name,
+                            listed.get(name),
+                            in -> scratch.spool(in, bytesLeft.get())))
+                    : standIn(bucket, name, listed.get(name));
+            file.ifPresent(
+                it -> {
+                  files.put(name, it);
+                  bytesLeft.addAndGet(-it.blob().bytes());
+                });
+            return file.isPresent();
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         };
+    boolean hasManifest = RunSource.hasManifest(listed.keySet());
     try {
       listed.keySet().stream()
+          .filter(name -> !ignored.covers(name) && (!hasManifest || RunSource.matters(name)))
           .gather(Gatherers.mapConcurrent(DOWNLOADS_AT_ONCE, download))
           .toList();
     } catch (UncheckedIOException e) {
@@ -165,18 +188,30 @@ public final class SourceBuckets {
     }
   }
 
-  private static boolean bearsOnTheRun(S3Bucket bucket, String name, S3Bucket.Listed listed)
+  /** A few bytes that break the rule on other files as this one does, if it does. */
+  private Optional<HashedFile> standIn(S3Bucket bucket, String name, S3Bucket.Listed listed)
       throws IOException {
-    if (RunSource.matters(name)) {
-      return true;
+    if (("/" + name).endsWith("/")
+        || Long.valueOf(0).equals(listed.bytes())
+        || OtherFiles.isExempt(name)) {
+      return Optional.empty();
     }
-    if (("/" + name).endsWith("/") || Long.valueOf(0).equals(listed.bytes())) {
-      return false;
+    try (Examined file = get(bucket, name, listed, in -> new Examined(OtherFiles.evidenceIn(in)))) {
+      if (file.evidence().isEmpty()) {
+        return Optional.empty();
+      }
+      byte[] bytes = file.evidence().get().getBytes(StandardCharsets.UTF_8);
+      return Optional.of(scratch.spool(new ByteArrayInputStream(bytes), bytes.length));
     }
+  }
+
+  private static <T extends Closeable> T get(
+      S3Bucket bucket, String name, S3Bucket.Listed listed, Bucket.ObjectReader<T> reader)
+      throws IOException {
     return bucket
-        .getChecked(name, listed, in -> new Examined(RunSource.mayHoldLogs(in)))
-        .map(Examined::mayHoldLogs)
-        .orElse(true);
+        .getChecked(name, listed, reader)
+        .orElseThrow(
+            () -> new Unavailable(bucket.location() + "/" + name + " has just been removed"));
   }
 
   /** A listing has no checksum, and one that lacks a log or a run could hide a failure. */

@@ -13,7 +13,9 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.testkit.TestS3;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.io.InputStream;
@@ -112,24 +114,54 @@ class S3BucketTest {
     Files.writeString(run.resolve("b.jsonl"), "{}\n");
     S3Location location = S3Location.parse("s3://logs/night/run");
 
-    try (ReceivedUpload tar = sources().fetch(location, 1 << 20).orElseThrow()) {
+    try (ReceivedUpload tar = sources().fetch(location, IgnoredFiles.NONE, 1 << 20).orElseThrow()) {
       assertThat(tar.read(file -> Traces.read(RunSource.of(file))).events().count()).isEqualTo(3);
     }
-    assertThatThrownBy(() -> sources().fetch(location, 4)).isInstanceOf(TooLarge.class);
+    assertThatThrownBy(() -> sources().fetch(location, IgnoredFiles.NONE, 4))
+        .isInstanceOf(TooLarge.class);
     assertThat(scratch).isEmptyDirectory();
   }
 
   @Test
-  void ofItsOtherFilesOnlyThoseThatMayHoldLogsAreFetched() throws Exception {
+  void itsOtherFilesAreJudgedButNotKept() throws Exception {
     Path run = Files.createDirectories(server.folder().resolve("logs/night/mixed"));
     Files.writeString(run.resolve("a.jsonl"), "{}\n");
     Files.writeString(run.resolve("b.json"), "{\"set\":{\"x\":1}}\n");
     Files.write(run.resolve("core"), new byte[3 << 20]);
 
     try (ReceivedUpload tar =
-        sources().fetch(S3Location.parse("s3://logs/night/mixed"), 1 << 20).orElseThrow()) {
+        sources()
+            .fetch(S3Location.parse("s3://logs/night/mixed"), IgnoredFiles.NONE, 1 << 20)
+            .orElseThrow()) {
       assertThatThrownBy(() -> tar.read(file -> Traces.read(RunSource.of(file))))
           .hasMessageContainingAll("b.json", "would be left out");
+    }
+  }
+
+  @Test
+  void aManifestOrAPatternSparesItsOtherFiles() throws Exception {
+    Path run = Files.createDirectories(server.folder().resolve("logs/night/dumped"));
+    Files.writeString(run.resolve("a.jsonl"), "{}\n");
+    Files.write(run.resolve("core"), new byte[3 << 20]);
+    Files.write(run.resolve(".DS_Store"), new byte[9]);
+    try (var tar = Files.newOutputStream(run.resolveSibling("dumped.tar"))) {
+      Traces.writeTar(RunSource.of(run), tar);
+    }
+
+    for (String form : List.of("dumped", "dumped.tar")) {
+      assertThatThrownBy(() -> fetched(form)).hasMessageContaining("core: is not UTF-8 text");
+      assertThat(fetched(form, "co*").warnings()).singleElement().asString().contains("unsealed");
+    }
+    Files.writeString(run.resolve("manifest.json"), "{\"processes\":{\"a\":1}}");
+    assertThat(fetched("dumped").warnings()).isEmpty();
+    assertThat(scratch).isEmptyDirectory();
+  }
+
+  private Trace fetched(String run, String... globs) throws Exception {
+    S3Location location = S3Location.parse("s3://logs/night/" + run);
+    try (ReceivedUpload tar =
+        sources().fetch(location, new IgnoredFiles(List.of(globs)), 1 << 20).orElseThrow()) {
+      return tar.read(file -> Traces.read(RunSource.of(file)));
     }
   }
 
@@ -141,7 +173,9 @@ class S3BucketTest {
         run.resolve("b.out"), "starting\n".repeat(200_000) + "{\"seq\":1,\"set\":{\"x\":1}}\n");
 
     try (ReceivedUpload tar =
-        sources().fetch(S3Location.parse("s3://logs/night/late"), 4 << 20).orElseThrow()) {
+        sources()
+            .fetch(S3Location.parse("s3://logs/night/late"), IgnoredFiles.NONE, 4 << 20)
+            .orElseThrow()) {
       assertThatThrownBy(() -> tar.read(file -> Traces.read(RunSource.of(file))))
           .hasMessageContainingAll("b.out", "would be left out");
     }
@@ -149,9 +183,10 @@ class S3BucketTest {
 
   @Test
   void onlyTheAllowedFolderCanBeFetchedOrListed() throws Exception {
-    assertThat(sources().fetch(S3Location.parse("s3://logs/night/absent"), 100)).isEmpty();
+    assertThat(sources().fetch(S3Location.parse("s3://logs/night/absent"), IgnoredFiles.NONE, 100))
+        .isEmpty();
     for (String other : List.of("s3://logs/nightly/run", "s3://logs", "s3://store/night/run")) {
-      assertThatThrownBy(() -> sources().fetch(S3Location.parse(other), 100))
+      assertThatThrownBy(() -> sources().fetch(S3Location.parse(other), IgnoredFiles.NONE, 100))
           .isInstanceOf(SourceBuckets.NotAllowed.class);
       assertThatThrownBy(() -> sources().entries(S3Location.parse(other)))
           .isInstanceOf(SourceBuckets.NotAllowed.class);

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -242,7 +243,7 @@ class ServiceQuirksTest {
   private ReceivedUpload fetch(String run) throws Exception {
     var allowed = List.of(S3Location.parse("s3://logs/in"));
     return new SourceBuckets(Optional.of(service), allowed, new ScratchFolder(folder, 0))
-        .fetch(S3Location.parse("s3://logs/in/" + run), 1 << 20)
+        .fetch(S3Location.parse("s3://logs/in/" + run), IgnoredFiles.NONE, 1 << 20)
         .orElseThrow();
   }
 

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.trace.IgnoredFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -154,7 +155,9 @@ class WrongSourceTest {
 
   private String fetch(String run) throws Exception {
     try (ReceivedUpload tar =
-        sources.fetch(S3Location.parse("s3://logs/in/" + run), 1 << 20).orElseThrow()) {
+        sources
+            .fetch(S3Location.parse("s3://logs/in/" + run), IgnoredFiles.NONE, 1 << 20)
+            .orElseThrow()) {
       return tar.read(Files::readString);
     }
   }
