@@ -240,7 +240,7 @@ COMMANDS = {
     race: "--seed --only --skip --rounds --pace --patience --dir --cutcheck",
     recover: "--seed --recipes --pace --patience --dir --cutcheck",
     large: "--seed --also --patience --dir --cutcheck",
-    upgrade: "--seed --older --teams --without --ceph --nodes --pace --patience --dir --cutcheck",
+    upgrade: "--seed --teams --without --ceph --nodes --pace --patience --dir --cutcheck",
     alone: "--seed --trials --older --port --cutcheck",
 }
 

@@ -333,7 +333,7 @@ def reports_equal_the_local_ones(history):
             yield f"{run} {question} is {verdict}, but locally {locals_}", call
     for call in filter(is_final, history.calls("report")):
         wanted = [outline(sample["reports"].get(call["suite"], {}), call["run"]) for sample in history.candidates(call["run"])]
-        if outline(history.report_in(call), call["reply"].get("run")) not in wanted:
+        if outline(call["reply"], call["reply"].get("run")) not in wanted:
             yield "the report's head or its list of queries differs", call
 
 
@@ -471,7 +471,7 @@ def submit_answers_as_check_does(history):
             sample = history.samples[call["sample"]]
             if call["status"] != sample["exits"][call["suite"]]:
                 yield "the exit code is not that of a local check", call
-            elif history.report_in(call) != dict(sample["reports"][call["suite"]], run=call["run"]):
+            elif call["reply"] != dict(sample["reports"][call["suite"]], run=call["run"]):
                 yield "the report is not that of a local check", call
             elif sample["kind"] != "broken":
                 accepted[call["run"]] = call["end"]

@@ -24,7 +24,6 @@ class History:
         self.cancels = collections.defaultdict(list)  # (run, suite or query) -> every DELETE of it
         self.losses = self.calls("catalog_loss")  # Each lasts until the catalog has been rebuilt and read back.
         self.strict = bool(self.calls("strict"))  # As all but the short form are.
-        self._engine_changes = self.calls("engine_change")
         for entry in entries:
             self._note(entry)
         if self.strict:
@@ -32,19 +31,6 @@ class History:
         self.doomed_jobs = {job: since for job, since in self.jobs.items() if job[0] in self.doomed}
         self.jobs = {job: since for job, since in self.jobs.items() if job[0] not in self.doomed}
         self.asked = {job: call for job, call in self.asked.items() if job[0] not in self.doomed}
-
-    def report_in(self, call):
-        """With the newer engine's name for the older's or for both, if the run was sent while an older node could still check it."""
-        report = call.get("reply")
-        for change in self._engine_changes:
-            named = change["older"], "{older}+{newer}".format(**change)
-            if report and report.get("engine") in named and self._first_sent.get(call["run"], FOREVER) < change["end"]:
-                return dict(report, engine=change["newer"])
-        return report
-
-    @functools.cached_property
-    def _first_sent(self):
-        return {call["run"]: call["start"] for call in sorted(self.calls("upload", "submit"), key=lambda call: -call["start"])}
 
     def _note(self, entry):
         op, status, run = entry["op"], entry.get("status"), entry.get("run")

@@ -2,7 +2,6 @@
 import argparse
 import contextlib
 import signal
-import subprocess
 import sys
 import tempfile
 import time
@@ -32,10 +31,6 @@ older_node_returns older_keeper_returns all_taken_back blank_keeper catalog_lost
 MISHAPS = [step for step in STEPS if not step.endswith("_upgraded")]
 
 
-def _version(launcher: Path) -> str:
-    return subprocess.check_output([launcher, "--version"], text=True).split()[-1]
-
-
 class MixedLab(lab.Lab):
     def __init__(self, *arguments: object):
         super().__init__(*arguments)
@@ -50,9 +45,9 @@ class MixedCephLab(MixedLab, ceph.CephLab):
 
 
 class Upgrade(RecoveryFaults):
-    def __init__(self, hosts: MixedLab, load: clients.Clients, seed: int, newer: Path, stand_in: bool):
+    def __init__(self, hosts: MixedLab, load: clients.Clients, seed: int, newer: Path):
         super().__init__(hosts, load, seed)
-        self._older, self._newer, self._stand_in = hosts.cutcheck, newer, stand_in
+        self._older, self._newer = hosts.cutcheck, newer
 
     def carry_out(self, steps: list[str]) -> None:
         self._survey()
@@ -71,8 +66,6 @@ class Upgrade(RecoveryFaults):
             time.sleep(0.3)
         older = [machine.name for machine in self.lab.machines if self.lab.launchers[machine] == self._older]
         formats = next_version.formats_in(answer[2])
-        if not self._stand_in:  # Only that marks its rows.
-            del formats["new_rows"]
         self.lab.record.write(op="formats", start=start, end=now(), older=older, **formats)
 
     def _backup(self) -> tuple[int, object, bytes]:
@@ -133,7 +126,6 @@ class Upgrade(RecoveryFaults):
 
     def last_node_upgraded(self, last: Machine) -> None:
         self._roll(last, self._newer)
-        self.lab.record.write(op="engine_change", end=now(), older=_version(self._older), newer=_version(self._newer))
         self._wait()
 
     def older_node_returns(self, last: Machine) -> None:
@@ -171,10 +163,7 @@ def run(options: argparse.Namespace) -> bool:
     folder = options.dir or Path(tempfile.mkdtemp(prefix="upgrade-"))
     print("The record and the nodes' logs go to", folder, "\nTo repeat:", "python3", *sys.argv, flush=True)
     folder.mkdir(parents=True, exist_ok=not options.dir)
-    if options.older:
-        [older], newer = options.older, options.cutcheck
-    else:
-        older, newer = options.cutcheck, next_version.build(options.cutcheck, folder / "next")
+    older, newer = options.cutcheck, next_version.build(options.cutcheck, folder / "next")
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, short=False)
     runs, log = corpus.Corpus(folder / "corpus"), Record(folder / "record.jsonl")
     with (MixedCephLab if options.ceph else MixedLab)(older, folder, log, options.nodes or 5, 3, 0, []) as hosts:
@@ -189,7 +178,7 @@ def run(options: argparse.Namespace) -> bool:
             if options.teams:
                 hook.start()
                 load.further = team.workloads()
-            operator = Upgrade(hosts, load, options.seed, newer, stand_in=not options.older)
+            operator = Upgrade(hosts, load, options.seed, newer)
             with load:
                 time.sleep(15)
                 operator.carry_out([step for step in STEPS if step not in options.without])

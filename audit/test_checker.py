@@ -453,15 +453,6 @@ class CheckerTest(unittest.TestCase):
         self.assertEqual(broken_by("edit", dict(status=0)), set())
         self.assertEqual(broken_by("unmute", dict(status=0)), set())
 
-    def test_only_a_run_from_before_the_upgrade_may_name_the_older_engine(self):
-        def engine(named, sent):
-            report = dict(READ, op="report", start=20, end=21, reply=dict(REPORT, engine=named))
-            change = dict(op="engine_change", end=10, older="3.0", newer="3.1")
-            return History([dict(UPLOAD, status=201, start=sent, end=19), change, report], SAMPLES).report_in(report)["engine"]
-
-        self.assertEqual([engine("3.0", 9), engine("3.0", 11), engine("2.1", 9)], ["3.1", "3.0", "2.1"])
-        self.assertEqual([engine("3.0+3.1", 9), engine("3.0+3.1", 11)], ["3.1", "3.0+3.1"])
-
     def test_a_silence_lasts_until_the_next_acknowledgement(self):
         self.assertEqual(figures.longest_silence([0, 11, 12, 30], 10, 15), 18)
         self.assertEqual(figures.longest_silence([0, 17, 18, 21], 10, 20), 7)

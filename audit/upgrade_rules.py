@@ -10,9 +10,7 @@ from judge import Entry
 def the_format_changes_once_all_nodes_read_it(history: History) -> Iterator[tuple[str, Entry]]:
     surveys, upgraded = history.calls("formats"), False
     for survey in surveys:
-        changed = [survey["level"] > surveys[0]["level"]]
-        if "new_rows" in survey:
-            changed.append(survey["new_rows"] > 0)
+        changed = [survey["level"] > surveys[0]["level"], survey["new_rows"] > 0]
         if upgraded and not all(changed):
             yield "the catalog has the older format, though all nodes had been upgraded", survey
         upgraded = upgraded or not survey["older"]

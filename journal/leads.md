@@ -4,7 +4,6 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Could lose data**
 
-- A forced rebuild that a keeper of 3.0 leads has 3.0's gaps.
 - `ForgottenRuns` leaves out a run that is beyond every node's present limits, and only logs that.
 - While the only zone left takes new runs, its loss loses them. They spread within 10 s of another's return (`SpreadTest`).
 - A copy of the bucket that lacks only the last block and its logs may be accepted.
@@ -13,10 +12,8 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 **Could pass falsely**
 
 - A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
-- A keeper of 3.0 knows no earlier attempts of a night, so in mid-upgrade one that is deleted and sent again may pass, as under 3.0.
 - Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
-- A link still fills a batch through a node of 3.0.
-- Deleting a `RUN+twice` twin may clear a warning that only the twin had. A mute that a node of 3.0 sets during a short night keeps that night's rate.
+- Deleting a `RUN+twice` twin may clear a warning that only the twin had.
 
 **Others**
 
@@ -29,7 +26,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.
 - All teams' writers share one allowance of memory.
 - Importing 20,000 spans of one millisecond did not end in 200 s.
-- `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so. Through a newer node, a healthy cluster with keepers of 3.0 answered it with 503.
+- `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so.
 - A killed `highest` seems to redo its finished searches. A run's second expiry may cancel its open job.
 - Draining a node that is never ready may hang.
 - Other files of a run are now read whole: 100 MiB of JSON with an inner `set` take 30 s. Zeros that unpack to 2 GiB reject their run.

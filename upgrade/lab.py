@@ -40,6 +40,10 @@ class Fixture:
     def archive(self) -> Path:
         return REPOSITORY / f"upgrade/fixtures/{self}.tar.xz"
 
+    @property
+    def hook_port(self) -> int:
+        return self.port + 6
+
 
 FIXTURES = [
     Fixture("d6bdd11", "disks", 23500),
@@ -50,8 +54,13 @@ FIXTURES = [
     Fixture("5939ae0c", "disks", 23600),
     Fixture("5939ae0c", "bucket", 23620),
 ]
-# These need no import. Their nodes work beside newer ones.
-ROLLING = [Fixture("a69feb80", "disks", 23640), Fixture("a69feb80", "bucket", 23660)]
+# 3.0 and 3.1, whose catalog is a log of blocks already.
+LOG_FIXTURES = [
+    Fixture("a69feb80", "disks", 23640),
+    Fixture("a69feb80", "bucket", 23660),
+    Fixture("7c4b92d1", "disks", 23740),
+    Fixture("7c4b92d1", "bucket", 23760),
+]
 
 
 def eventually(what: str, test: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:

@@ -4,10 +4,10 @@
   upgrade/record.py [COMMIT-STORE...]
 
 Each archive in fixtures/ has the nodes' folders, the bucket, some keepers' folders and manifests of an earlier time,
-and answers.json: what that same version answered when it was started on them again.
+and answers.json: what that same version answered when it was started on them again. From 3.1 on, gates.json has what its gate then said of some pull requests.
 """
 
-import io
+import base64
 import json
 import shutil
 import signal
@@ -21,10 +21,12 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from lab import FIXTURES, KEEPERS, ROLLING, Fixture, Lab, eventually, launcher_of
-from reads import paths, read_settled
+import gates
+from lab import FIXTURES, KEEPERS, LOG_FIXTURES, Fixture, Lab, eventually, launcher_of
+from packing import tar
+from reads import await_checks, paths, read_settled
 
-COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80"]
+COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80", "7c4b92d1"]
 NIGHTLY = b"""
 [too_high]
 query = 'possibly any(p.x > 50 for p in procs)'
@@ -41,6 +43,8 @@ expect = "held"
 EDIT = NIGHTLY + b"\n[both]\nquery = 'possibly all(p.x > 50 for p in procs)'\n"
 OTHER = b"[typo]\nquery = 'possibly any(p.nope for p in procs)'\n[odd]\nquery = 'possibly any(p.x % 2 == 1 for p in procs)'\n"
 PEAK = b"[peak]\nquery = 'highest sum(p.x for p in procs)'\n"
+# From 4.0 on, such a min needs a default.
+BARE_MIN = b"[least]\nquery = 'possibly min(e.y for e in events) < 0'\n[high]\nquery = 'possibly any(p.x > 50 for p in procs)'\n"
 SLOW = b"""
 [quick]
 query = 'possibly any(p.x != 0 for p in procs)'
@@ -49,16 +53,6 @@ query = 'possibly any(p.x != 0 for p in procs)'
 query = 'possibly sum(p.x for p in procs) % 101 == RESIDUE'
 budget = BUDGET
 """
-
-
-def tar(files: dict[str, bytes]) -> bytes:
-    packed = io.BytesIO()
-    with tarfile.open(fileobj=packed, mode="w", format=tarfile.USTAR_FORMAT) as out:
-        for name, content in files.items():
-            entry = tarfile.TarInfo(name)
-            entry.size = len(content)
-            out.addfile(entry, io.BytesIO(content))
-    return packed.getvalue()
 
 
 def logs(x: int, y: int = 0, sealed: bool = True) -> bytes:
@@ -76,7 +70,7 @@ def gate_of_night(lab: Lab, launcher: Path, batch: str, y: int, flag: str) -> in
     runs = {f"{batch}-{number}/a.jsonl": b'{"init":{"x":0,"y":0}}\n{"set":{"x":%d,"y":%d}}\n{"end":1}\n' % values
             for number, values in enumerate([(60, 0), (1, y), (2, 0), (3, 0), (4, 0), (5, 0)])}
     assert lab.call("POST", f"/v1/batches/{batch}/runs?suite=gated", tar(runs))[0] == 200
-    read_settled(lab, f"/v1/batches/{batch}/checks/gated/digest?wait=60")
+    await_checks(lab, batch, "gated")
     server = f"--server=http://127.0.0.1:{lab.fixture.port}"
     return subprocess.run([launcher, "digest", batch, "--suite=gated", "--fail-on-new", flag, server], check=False).returncode
 
@@ -193,6 +187,20 @@ class Recorder:
         for batch, y, flag, code in [("first", 0, "--line=main", 1), ("second", 0, "--line=main", 0), ("pull", -1, "--base=main", 1)]:
             assert gate_of_night(self.lab, self.old, batch, y, flag) == code, batch
 
+    def teams_and_gates(self) -> None:
+        """Nothing listens for the hook, so its events wait."""
+        self.do("PUT", "/v1/tokens/pay-ci", {"sha256": "a" * 64, "role": "write", "prefixes": ["pay-"]})
+        self.do("PUT", "/v1/tokens/revoked", {"sha256": "b" * 64, "role": "read"})
+        self.do("DELETE", "/v1/tokens/revoked")
+        secret = "whsec_" + base64.b64encode(bytes(24)).decode()
+        url = f"http://127.0.0.1:{self.lab.fixture.hook_port}/"
+        self.do("PUT", "/v1/hooks/tickets", {"url": url, "secret": secret, "events": ["issue.reported"], "line": "beta"})
+        self.suites += ["judged", "bare"]
+        gates.record_history(self.lab, self.old)
+        self.do("PUT", "/v1/suites/bare", BARE_MIN)
+        for number, y in enumerate([0, -1]):
+            self.upload(f"least-{number}", logs(5, y), "least", "bare")
+
     def unfinished_work(self) -> None:
         """Ends with the kill. A search is under way then, and in 2.1 so is the deletion of a batch."""
         with tempfile.TemporaryDirectory() as scratch:
@@ -234,6 +242,8 @@ class Recorder:
             self.drafts_and_issues()
         if self.has("a69feb80"):
             self.packs_and_lines()
+        if self.has("7c4b92d1"):
+            self.teams_and_gates()
         self.unfinished_work()
         with tempfile.TemporaryDirectory() as kept:
             for part in self.lab.folder.iterdir():
@@ -243,13 +253,16 @@ class Recorder:
             self.lab.await_ready()
             self.lab.call("GET", "/v1/batches/doomed")  # It gets 503 until the deletion has ended.
             gone = [f"/v1/runs/{run}" for run in ("expired", "deleted", "dropped", "doomed-1", "broken")]
-            answers = {path: read_settled(self.lab, path) for path in paths(self.lab, self.suites, self.queries, gone)}
+            teams = ["/v1/tokens", "/v1/hooks", "/v1/trail"] if self.has("7c4b92d1") else []
+            answers = {path: read_settled(self.lab, path) for path in paths(self.lab, self.suites, self.queries, gone + teams)}
             (Path(kept) / "answers.json").write_text(json.dumps(answers, indent=1))
+            if self.has("7c4b92d1"):
+                (Path(kept) / "gates.json").write_text(json.dumps(gates.pull_requests(self.lab, self.old), indent=1))
             subprocess.run(["tar", "--sort=name", "--owner=0", "--group=0", "--exclude=spare-room", "--exclude=*.so", "-cJf", self.lab.fixture.archive, "-C", kept, "."], check=True)
 
 
 if __name__ == "__main__":
-    for chosen in FIXTURES + ROLLING:
+    for chosen in FIXTURES + LOG_FIXTURES:
         if str(chosen) in sys.argv[1:] or len(sys.argv) == 1:
             home = Path(tempfile.mkdtemp(prefix=f"{chosen}-"))
             with Lab(chosen, home) as running:

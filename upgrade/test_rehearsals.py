@@ -11,8 +11,8 @@ import tarfile
 
 import pytest
 
-from lab import FIXTURES, KEEPERS, REPOSITORY, ROLLING, Fixture, eventually, old_program
-from record import logs
+from lab import FIXTURES, KEEPERS, LOG_FIXTURES, REPOSITORY, Fixture, eventually, old_program
+from record import gate_of_night, logs
 
 NEW = REPOSITORY / "cutcheck"
 SUITE = b"[high]\nquery = 'possibly any(p.x >= 900 for p in procs)'\n"
@@ -25,12 +25,12 @@ class Rehearsal:
         self.lab, self.backup, self.copies = lab, lab.folder / "catalog.backup", lab.folder / "copies"
         self.logs = {}
 
-    def cutcheck(self, *words):
+    def cutcheck(self, *words, launcher=NEW):
         server = f"--server=http://127.0.0.1:{self.lab.fixture.port}"
-        return subprocess.run([NEW, *words, server], check=False).returncode
+        return subprocess.run([launcher, *words, server], check=False).returncode
 
-    def back_up(self):
-        return self.cutcheck("cluster", "backup", "--out", self.backup)
+    def back_up(self, launcher=NEW):
+        return self.cutcheck("cluster", "backup", "--out", self.backup, launcher=launcher)
 
     def rebuild(self, *flags):
         return self.cutcheck("cluster", "rebuild", *flags)
@@ -67,10 +67,9 @@ class Rehearsal:
         for process in self.lab.nodes.values():
             process.send_signal(signal.SIGCONT)
 
-    def work(self, parts, older=()):
+    def work(self, parts, launcher=NEW):
         """Some calls come before the catalog is saved, and some between that and the copy of `store`."""
-        for node in KEEPERS:
-            self.lab.start(old_program(self.lab.fixture.commit) if node in older else NEW, [node])
+        self.lab.start(launcher)
         self.lab.await_ready()
         self.lab.call("PUT", "/v1/suites/rehearsed", SUITE)
         self.logs = {run: self.lab.call("GET", f"/v1/runs/{run}/logs") for run in self.lab.json("/v1/runs")["runs"]}
@@ -79,7 +78,7 @@ class Rehearsal:
         self.submit("single", "resent", 1)
         self.submit_packed("resent")
         self.await_all_copies()
-        assert self.back_up() == 0
+        assert self.back_up(launcher) == 0
         if "archive" in parts:
             self.copy("archive")
         assert self.lab.call("DELETE", "/v1/batches/resent")[0] == 200
@@ -154,7 +153,7 @@ def rehearsal(lab):
 
 
 def on(*names):
-    clusters = [*FIXTURES, *ROLLING, Fixture("new", "disks", 23700), Fixture("new", "bucket", 23720)]
+    clusters = [*FIXTURES, *LOG_FIXTURES, Fixture("new", "disks", 23700), Fixture("new", "bucket", 23720)]
     return pytest.mark.parametrize("lab", [it for it in clusters if str(it) in names], ids=str, indirect=True)
 
 
@@ -243,13 +242,24 @@ def test_replacing_most_keepers_needs_no_force_beside_a_bucket(rehearsal):
     rehearsal.assert_gates_are_right()
 
 
-@on("a69feb80-disks")
-def test_restoring_what_was_saved_in_the_middle_of_an_upgrade(rehearsal):
-    rehearsal.work(["store"], older=[2])
+@on("a69feb80-disks", "7c4b92d1-disks")
+def test_restoring_a_backup_that_the_older_version_made(rehearsal):
+    rehearsal.work(["store"], old_program(rehearsal.lab.fixture.commit))
     rehearsal.replace_machines()
     assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
     rehearsal.assert_all_logs_are_back()
     rehearsal.end_the_doubt()
+    assert gate_of_night(rehearsal.lab, NEW, "third", 0, "--line=main") == 0, "main had that bug"
+    assert gate_of_night(rehearsal.lab, NEW, "fourth", -1, "--line=main") == 1, "only a pull request had that bug"
+
+
+@on("a69feb80-bucket", "7c4b92d1-bucket")
+def test_rebuilding_from_a_bucket_that_only_the_older_version_wrote(rehearsal):
+    rehearsal.work([], old_program(rehearsal.lab.fixture.commit))
+    rehearsal.replace_machines()
+    assert rehearsal.rebuild() == 0
+    rehearsal.assert_all_logs_are_back()
+    rehearsal.assert_gates_are_right()
 
 
 @on("0a21eca-disks")
@@ -262,7 +272,7 @@ def test_restoring_copies_of_the_archive_and_the_store(rehearsal):
     rehearsal.end_the_doubt()
 
 
-@on("0a21eca-bucket", "a69feb80-bucket")
+@on("0a21eca-bucket")
 def test_rebuilding_from_the_bucket(rehearsal):
     rehearsal.work([])
     rehearsal.replace_machines()

@@ -7,7 +7,7 @@
     <version>4.0</version>
   </parent>
   <artifactId>cutcheck-migration</artifactId>
-  <description>Opens what the versions before 3.0 stored.</description>
+  <description>Opens what the versions before 4.0 stored.</description>
 
   <dependencies>
     <dependency>

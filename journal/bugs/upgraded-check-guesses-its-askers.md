@@ -14,16 +14,14 @@ For unfinished checks of 3.0, a deleted batch could not cancel that of its pinne
 
 ## Fix
 
-A deleted batch counts as an asker of its kept runs. The blocks in the rows tell the other two cases: the run is an asker if the job came with the run, and its first or last request was no upload to a batch. And an upload that made the job is its only asker.
+When in doubt, the check goes on. A batch is the only asker if its upload was both the first and the last request. In any other case the run counts as an asker too, beside every batch that follows the check. A deleted batch counts as an asker of its kept runs.
 
-One case stays open. 3.0 kept only the block of the last request, so a check that a batch's order asked for twice has the same rows as one that the run's own `PUT …/checks` and that order asked for. Likewise a request between two batches' uploads leaves no trace. Either answer breaks P67 for one of each pair. Keeping every such job would leave each `recheck` of 3.0 without a way to cancel its batch, which the audit's `cancel_endless` demands. So the batch stops it: the verdict is `cancelled`, which never passes, and asking again resumes it.
-
-We tried to let an order's job go on unless its last request had made it (a4a2f63d). An independent test of that showed that an orderly stop hides this too, so that after a rolling upgrade hardly any batch could cancel its recheck. It also left two wrong cancellations. It was undone.
+Two earlier fixes read more out of the blocks in the rows (one is a4a2f63d), so that a batch could cancel its recheck. Each left wrong cancellations: 3.0 kept only the block of the last request, so a request between two others leaves no trace.
 
 ## Test
 
-`SharedRunsTest.oneOfAPinnedRunIsWantedByItsDeletedBatch`, which fails without the fix. So do `aBatchDoesNotCancelWhatTheRunWasAskedUnderVersion3` and `aBatchCancelsWhatItHadResumedUnderVersion3`. `open-bugs/upgraded-check-guesses-its-askers` shows what is left.
+`SharedRunsTest.aCheckThatVersion3WroteGoesOnIfTheRunMayHaveBeenAskedBetweenTwoBatches` and `orBeforeItsBatchWasAsked`, which fail without the fix.
 
 ## Cost
 
-If 3.0 was sent a run twice for one batch, its unfinished check must be cancelled on the run.
+A recheck that was queued before 3.1, and is unfinished at the upgrade, runs to its end unless it is cancelled on the run.

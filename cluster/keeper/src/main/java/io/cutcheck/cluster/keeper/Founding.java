@@ -131,6 +131,7 @@ final class Founding {
           () -> show.accept(NotServing.forNow("the catalog's first rows are being written"));
       rows.beforeFirstUse(hold);
       if (context.origin().fill(rows)) {
+        rows.upgrade(context.upgrade());
         base = Optional.of(rows.storeIn(context.archive(), FormatLevel.OLDEST_SERVED));
         session.prove();
         context.origin().stored();
