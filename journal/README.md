@@ -70,6 +70,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [catalog-log](catalog-log.md) | the leader, the keepers' rows, and how a catalog that has gone back is noticed |
 | | [archive](archive.md) | the durable copy of the catalog's blocks, on three disks or in a bucket |
 | | [migration](migration.md) | the upgrade to 3.0 reads only a sound catalog, and is tested on what old versions really wrote |
+| | [one-stop-upgrade](one-stop-upgrade.md) | 4.0 does not run beside older nodes, and converts their rows before it serves |
 | | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
 | | [recipes](recipes.md) | each recipe for recovery, carried out under load |

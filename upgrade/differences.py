@@ -10,6 +10,7 @@ from reads import read_settled
 
 ALL = ""
 BEFORE_3_0 = "d6bdd11|0a21eca|54240ace|5939ae0c"
+FROM_3_0 = "a69feb80|7c4b92d1"
 
 # Whether an old value may have turned into this new one.
 Change = Callable[[Any, Any], bool]
@@ -59,8 +60,8 @@ MEANT: list[tuple[str, str, str, Change]] = [
     ("d6bdd11|0a21eca", RESUMED, r"/reason/key$", becomes("an event changing x")),
     ("d6bdd11|0a21eca", RESUMED, r"/reason/sentences$", lambda _, now: "n0.jsonl:2" in now[0]),
     ("d6bdd11|0a21eca", r"/batches/searches/checks/slow/digest$", r"/groups/0/key$", becomes("an event changing x")),
-    ("a69feb80", r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$", any_number),
-    ("a69feb80", r"/batches$", r"/batches/0/changed$", any_number),
+    (FROM_3_0, r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$", any_number),
+    (FROM_3_0, r"/batches$", r"/batches/0/changed$", any_number),
     # A report with no verdict names the engine that is running.
     (ALL, r"/runs/cancelled/checks/slow$", r"/engine$", newer),
     # These two batches share a run. A check that only the other has asked for no longer counts.
