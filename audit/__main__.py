@@ -78,7 +78,7 @@ def run(options):
                 hook.await_deliveries()
 
         with contextlib.suppress(lab.Stuck):
-            hosts.await_ready()
+            hosts.found()
             if options.teams:
                 hook.start()
                 load.further = team.workloads()

@@ -113,6 +113,12 @@ class Lab:
         self.await_ready([new])
         new.flags = []
 
+    def found(self):
+        """For the first start, and no later one."""
+        if self.cluster_command(self.machines[0], self.urls[:1], "init") != 0:
+            raise Stuck
+        self.await_ready()
+
     def await_ready(self, machines=None, probe="/readyz", or_saying=None):
         start = now()
         for machine in machines or self.machines:

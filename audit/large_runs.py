@@ -180,7 +180,7 @@ def run(options):
     hosts.environment["CUTCHECK_JAVA_OPTS"], hosts.strict = JAVA, True
     night = Night(hosts, samples, options.patience)
     with hosts, contextlib.suppress(lab.Stuck):
-        hosts.await_ready()
+        hosts.found()
         for sample in samples:
             statuses = {verdict["name"]: verdict["status"] for verdict in sample.verdicts}
             night.require(sample.truth.items() <= statuses.items(), f"the local check of {sample.name} is not the planted truth")

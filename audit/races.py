@@ -48,7 +48,7 @@ def _race(options, folder):
     deck = [kind for kind in kinds if kind not in LAST]
     with ThreadPoolExecutor(1) as beside, race_operator.Lab(cutcheck, folder, record, 5, 3, 0, []) as hosts:
         local = beside.submit(lambda: (folder / "samples.json").write_text(json.dumps(samples.check_locally())))
-        hosts.await_ready()
+        hosts.found()
         world = World(hosts.urls, hosts.credentials, samples, record, options.seed)
         faults = race_operator.OperatorFaults(hosts, world)
         for suite in samples.suites.keys() & {*FIXED, *LONG}:

@@ -352,7 +352,10 @@ def run(options):
         api = Api(Transport(hosts.credentials), runs, log)
         load = clients.Clients(api, hosts.urls, options.seed, options.cutcheck, options.pace, True)
         with contextlib.suppress(lab.Stuck):
-            hosts.await_ready(hosts.alone)
+            if hosts.alone:
+                hosts.await_ready(hosts.alone)
+            else:
+                hosts.found()
             with load:
                 time.sleep(5)
                 operator = Recipes(hosts, load, options.seed)

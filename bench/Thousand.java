@@ -51,7 +51,9 @@ class Thousand {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
     sideBySide(keepers.length, this::startKeeper);
     Thread.ofPlatform().daemon().start(this::report);
-    persist(() -> client(0).get("/v1/cluster"));
+    try (var admin = new ClusterClient(List.of(URI.create("https://127.0.0.1:" + PORT)), credentials.token(Role.ADMIN), credentials.tls(), Duration.ofMinutes(5))) {
+      admin.init();
+    }
     timed("all have joined", () -> sideBySide(Integer.parseInt(arguments[4]) - keepers.length, i -> {
       Thread.sleep(BETWEEN_STARTS.multipliedBy(i));
       Path data = Files.createDirectories(Path.of(arguments[3], "n" + i));

@@ -59,6 +59,8 @@ class Cluster:
     def start_all(self) -> None:
         for node in range(3):
             self.start(node)
+        # An older launcher has no such command, and needs none.
+        subprocess.run([self.args.launcher, "cluster", "init", f"--server=http://127.0.0.1:{self.args.port}"], capture_output=True, check=False)
         for node in range(3):
             self.call(node, "GET", "/readyz?warm=true")
 

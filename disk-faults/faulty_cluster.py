@@ -43,6 +43,7 @@ class Cluster:
     def __init__(self, folder: Path, size: int, port_offset: int) -> None:
         self.folder = folder
         self.ports = [FIRST_PORT + port_offset + 5 * node for node in range(size)]
+        self.founded = False
         self.processes: list[subprocess.Popen[bytes]] = []
         subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", folder / "disk.so", HERE / "faulty_disk.c"], check=True)
         subprocess.run([LAUNCHER, "--version"], check=True)
@@ -72,6 +73,9 @@ class Cluster:
                        "--copies=1" if len(self.ports) == 1 else f"--keepers={keepers}"]
             with open(self.folder / f"n{node}.log", "a") as log:
                 self.processes.append(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
+        if not self.founded:
+            self.insist("POST", "/admin/init")
+            self.founded = True
         for node in range(len(self.ports)):
             until(f"n{node} is ready", lambda: self.call("GET", "/readyz", node=node)[0] == 200)
 

@@ -72,6 +72,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [migration](migration.md) | the upgrade to 3.0 reads only a sound catalog, and is tested on what old versions really wrote |
 | | [one-stop-upgrade](one-stop-upgrade.md) | 4.0 does not run beside older nodes, and converts their rows before it serves |
 | | [zookeeper](zookeeper.md) | one ensemble for all agreement, and how far it goes |
+| | [founding](founding.md) | why only `cluster init` founds a cluster, and which guesses that has replaced |
 | | [old-disks](old-disks.md) | a ZooKeeper server never trusts its own disk |
 | | [recipes](recipes.md) | each recipe for recovery, carried out under load |
 | | [replication](replication.md) | copying files, and removing them safely |

@@ -231,3 +231,14 @@ The same review found `RebuildCommandTest` as strict, and `TreeImportTest` sligh
 | --- | --- | --- |
 | `quotation-without-a-banner-rejects-run` | its control, a quotation beside the logs and no manifest, is rejected by [the rule](other-files.md) | `OtherFilesTest.besideAManifestItIsNotRead` |
 | `StrayLogsTest` | it accepted copies, quotations and binary files without a manifest | `OtherFilesTest` rejects all that it rejected, but for four files that are text and only named or marked as archives |
+
+## Founding
+
+Since [only `cluster init` founds a cluster](founding.md), no cluster stops for another's node, or gives way while it serves.
+
+| was | now |
+| --- | --- |
+| `RebuildTest.aClusterThatWasFoundedInTheOldOnesPlaceStopsAndGivesWayToIt`, `theSecondClusterGoesOnWholeOnceTheFirstOnesDisksAreEmptied`, `aFolderOf30StopsASecondClusterOnlyAtItsOwnKeepers` | `FoundingTest.blankNodesServeNothingUntilInit`: a write founds no second cluster. After a mistaken `init`, `theFirstClusterComesBackOnceTheSecondOnesFoldersAreMovedAway` and `aClusterIsNotStoppedByAnothersNodes` |
+| `RebuildTest.aClusterThatWasFoundedBeforeTheRestoredRunsCameGivesWayToTheirBackup`, and the end of `RebuildCommandTest.aScheduledBackupDoesNotReplaceTheGoodOneAfterAllDisksAreLost` | the rebuild is refused, and the steps that it names bring the same data back |
+| `RebuildTest.aBlankClusterIsNeitherBackedUpNorFoundedByTheAttempt` | `FoundingTest`, for several nodes and for one |
+| `LeaderDutiesTest.aLeaderWhoseMachineComesToLeadZooKeeperHandsOver` began as soon as the cluster was founded | it first waits 6 s. Keepers no longer follow a blank leader, which so sees a successor only at its second reading of their clocks. The limits are the same |

@@ -45,7 +45,8 @@ def answers(url: str) -> bool:
 class Pods:
     """Needs root, in a network and mount namespace that has the bridge `pods` and a private /etc/hosts."""
 
-    def __init__(self, stateful_set: dict[str, Any], folder: Path, launcher: Path, secret_variables: dict[str, str]) -> None:
+    def __init__(self, objects: dict[str, Any], folder: Path, launcher: Path, secret_variables: dict[str, str]) -> None:
+        stateful_set, self.job = objects["StatefulSet"], objects["Job"]["spec"]["template"]["spec"]
         self.folder, self.launcher, self.secret_variables = folder, launcher, secret_variables
         self.spec = stateful_set["spec"]["template"]["spec"]
         self.container = self.spec["containers"][0]
@@ -67,11 +68,24 @@ class Pods:
         run("ip", "-n", name, "-batch", "-", given=f"address add {self.addresses[name]}/24 dev eth0\nlink set eth0 up\nlink set lo up\n")
         variables = self.variables(name)
         arguments = [re.sub(r"\$\((\w+)\)", lambda found: variables[found[1]], word) for word in self.container["args"]]
-        user = self.spec["securityContext"]
-        drop = ["setpriv", f"--reuid={user['runAsUser']}", f"--regid={user['runAsGroup']}", "--clear-groups", "--no-new-privs"]
-        script = " && ".join([*self.mounts(name), "cd /", "exec " + shlex.join([*drop, str(self.launcher), *arguments])])
+        script = self.script(self.spec, self.mounts(name), arguments)
         with (self.folder / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(["ip", "netns", "exec", name, "sh", "-c", script], env=variables, stdout=log, stderr=log)
+
+    def script(self, spec: dict[str, Any], mounts: list[str], arguments: list[str]) -> str:
+        user = spec["securityContext"]
+        drop = ["setpriv", f"--reuid={user['runAsUser']}", f"--regid={user['runAsGroup']}", "--clear-groups", "--no-new-privs"]
+        return " && ".join([*mounts, "mount -t tmpfs -o ro none /tmp", "cd /", "exec " + shlex.join([*drop, str(self.launcher), *arguments])])
+
+    def run_job(self) -> None:
+        """It sees only its own files of the credentials."""
+        container = self.job["containers"][0]
+        mount = container["volumeMounts"][0]["mountPath"]
+        files = [shlex.join(["cp", "-p", str(self.folder / "credentials" / item["key"]), f"{mount}/{item['path']}"])
+                 for item in self.job["volumes"][0]["secret"]["items"]]
+        script = self.script(self.job, [f"mount -t tmpfs secret {mount}", *files], container["args"])
+        variables = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {it["name"]: it["value"] for it in container["env"]}
+        subprocess.run(["unshare", "--mount", "sh", "-c", script], env=variables | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}, check=True)
 
     def variables(self, name: str) -> dict[str, str]:
         found = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}
@@ -89,7 +103,7 @@ class Pods:
             secret.chmod(self.spec["volumes"][0]["secret"]["defaultMode"])
         run("chgrp", "-R", self.spec["securityContext"]["fsGroup"], *volumes.values())
         binds = [shlex.join(["mount", "--bind", str(volumes[mount["name"]]), mount["mountPath"]]) for mount in self.container["volumeMounts"]]
-        return [*binds, "mount -t tmpfs shm /dev/shm", "mount -t tmpfs -o ro none /tmp"]
+        return [*binds, "mount -t tmpfs shm /dev/shm"]
 
     def stop(self, name: str) -> None:
         self.processes[name].terminate()

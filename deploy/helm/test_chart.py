@@ -15,8 +15,8 @@ KEYS = {"AWS_ACCESS_KEY_ID": "chart", "AWS_SECRET_ACCESS_KEY": "chart-secret", "
 BUCKET = f"bucket.store=s3://runs/prod,bucket.endpoint=http://{GATEWAY}:9000,bucket.secret=keys"
 
 
-def render(values):
-    return run("helm", "template", "nightly", CHART, "--namespace=ci", "--set", values)
+def render(values, *flags):
+    return run("helm", "template", "nightly", CHART, "--namespace=ci", "--set", values, *flags)
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +55,7 @@ def cluster(accepted, tmp_path):
     def make(values):
         run(LAUNCHER, "cluster", "credentials", "--dir", tmp_path / "credentials")
         run(LAUNCHER, "generate", "--seed", 1, "--processes", 8, "--events", 2000, "--out", tmp_path / "run")
-        made.append(Pods(accepted(values)["StatefulSet"], tmp_path, LAUNCHER, KEYS))
+        made.append(Pods(accepted(values), tmp_path, LAUNCHER, KEYS))
         return made[0]
 
     yield make
@@ -93,8 +93,14 @@ def test_every_value_is_valid(accepted):
         "extraArgs={--retention=30d},extraEnv[0].name=A,extraEnv[0].value=b,nodeSelector.pool=ci,"
         "tolerations[0].operator=Exists,image.pullSecrets[0].name=registry"
     )
-    assert set(objects) == {"Service", "StatefulSet", "PodDisruptionBudget", "NetworkPolicy"}
+    assert set(objects) == {"Job", "Service", "StatefulSet", "PodDisruptionBudget", "NetworkPolicy"}
     assert objects["StatefulSet"]["spec"]["podManagementPolicy"] == "Parallel"
+
+
+def test_only_the_first_install_founds_a_cluster():
+    assert "kind: Job" in render("credentialsSecret=credentials")
+    assert "kind: Job" not in render("credentialsSecret=credentials", "--is-upgrade")
+    assert "kind: Job" not in render("credentialsSecret=credentials,init=false")
 
 
 @pytest.mark.parametrize("values", ["credentialsSecret=", "keepers=4", "replicas=3", "replica=7", "bucket.store=runs"])
@@ -112,6 +118,7 @@ def test_volumes_outlast_a_rollout_with_one_pod_down_and_a_stop_of_all(cluster):
     assert not pods.passes(first, "readinessProbe")
     for name in others:
         pods.start(name)
+    pods.run_job()
     pods.await_ready()
     assert_decides(pods, "before", pods.folder / "run")
 
@@ -134,6 +141,7 @@ def test_a_bucket_outlasts_a_lost_volume(cluster, bucket):
     pods = cluster(BUCKET + ",replicas=4,keepers=3")
     for name in pods.names:
         pods.start(name)
+    pods.run_job()
     pods.await_ready()
     assert_decides(pods, "before", pods.folder / "run")
     assert any(path.is_file() for path in (bucket / "prod").rglob("*"))

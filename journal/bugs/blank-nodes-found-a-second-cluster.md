@@ -14,19 +14,14 @@ Founding can ask only the nodes that are up. And a position of another cluster w
 
 ## Fix
 
-**In part.** Each node notes its cluster and the keepers' addresses, in `store/ensemble.json`. If it finds another cluster at most of those addresses, that one stops. `rebuild --force` goes back to the first cluster,
-takes the second one's disks over, and [uploads its logs again](store-and-backup-lose-later-runs.md). A node from other addresses still stops nothing, but a rebuild beside it exits 2.
-A cluster that has run for a day does not give way, so that one forgotten disk and a habitual `--force` can't end it.
+Only `cutcheck cluster init` founds a cluster of several keepers. Until then blank nodes answer 503. [founding](../founding.md) has the design.
 
-**Still open:** until such a node appears, the blank keepers serve. All that they can see is the same as at a first start: empty folders, the same flags, and no other node. So whatever makes them wait makes the first start wait too,
-and that must need no operator. A note in the machine's memory would help only if it was not rebooted, and would stop everybody who empties the folders to begin afresh.
-A flag for the first start, as etcd has, would close it. But the documented first start has none, and a flag that stays in a unit file is there after the loss too. So no fix is possible without a witness outside those machines, as a bucket is.
+3.1 had mended it in part: each node noted its keepers' addresses, and stopped any other cluster that it found there. Until such a node appeared, the blank keepers served. That is gone.
 
 ## Test
 
-`RebuildTest`: `aClusterThatWasFoundedInTheOldOnesPlaceStopsAndGivesWayToIt` and `theSecondClusterGoesOnWholeOnceTheFirstOnesDisksAreEmptied`.
-The case that expected the second cluster to go on now gives it other addresses.
+`InitCommandTest.keepersThatHaveLostTheirDisksAndStartFirstServeNothing`, on five real nodes, and `FoundingTest.blankNodesServeNothingUntilInit`, on disks, in a bucket and beside an external ZooKeeper.
 
 ## Cost
 
-A forgotten node of an earlier cluster at the same addresses stops the present one, until its folder is emptied and the catalog rebuilt.
+One more command at a first start. An `init` that is given after a loss, while all nodes with data are down, still founds a second cluster, and their return no longer stops it.

@@ -103,9 +103,17 @@ def cluster(size=1, *flags):
     nodes = [Node(f"n{n}-{first}", port, [*common, *flags]) for n, port in enumerate(ports)]
     for node in nodes:
         node.start()
+    if size > 1:
+        init_cluster(nodes[0])
     for node in nodes:
         node.ready()
     return nodes
+
+
+def init_cluster(node):
+    """For a cluster's first start, and no later one. A release before 4.0 has no such call."""
+    status, answer = insist(node, "POST", "/admin/init", b"", seconds=120)
+    need(status in (200, 404), f"cluster init: {status} {str(answer)[:300]}")
 
 
 def main(case):

@@ -17,6 +17,10 @@ replicas: 5
 # A new pod must hear from the others before it votes, so only five bear a failure during a rollout.
 keepers: 5
 
+# Whether the first install founds a cluster. Turn it off to restore one. If a tool applies `helm template`,
+# to which every time is the first, turn it off once the cluster serves.
+init: true
+
 # For each node.
 cores: 1
 memory: 4Gi

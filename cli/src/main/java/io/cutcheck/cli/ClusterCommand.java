@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
       ClusterCommand.Status.class,
       ClusterCommand.Down.class,
       ClusterCommand.MakeCredentials.class,
+      InitCommand.class,
       BackupCommand.class,
       RebuildCommand.class,
       DrainCommand.class
@@ -56,7 +57,7 @@ final class ClusterCommand {
       name = "up",
       description =
           "Start node processes, and print their URLs once all are ready. A folder that already"
-              + " holds a cluster is started again, with its data.")
+              + " holds a cluster is started again, with its data, and is never founded anew.")
   static final class Up extends InFolder {
     @Option(
         names = "--nodes",
@@ -100,12 +101,12 @@ final class ClusterCommand {
                 nodeArguments);
         LocalCluster cluster = LocalCluster.up(plan);
         out().println(cluster.urls().stream().map(URI::toString).collect(Collectors.joining(",")));
-        if (cluster.whyAwaitsRebuild().orElse(null) instanceof String reason) {
+        if (cluster.whyAwaitsOperator().orElse(null) instanceof String reason) {
           // An older version's catalog must be rebuilt by that version, and the node says so.
           String advice =
               reason.replaceFirst(
-                  "cluster rebuild( --server URL)?",
-                  "cluster rebuild --server " + cluster.urls().getFirst());
+                  "cluster (rebuild|init)( --server URL)?",
+                  "cluster $1 --server " + cluster.urls().getFirst());
           spec.commandLine().getErr().println("cutcheck: the nodes are running, but " + advice);
         }
         return ExitCode.OK.number();

@@ -40,7 +40,9 @@ import picocli.CommandLine.TypeConversionException;
     footer = {
       "  cutcheck node --data /var/lib/cutcheck --copies 1",
       "  cutcheck node --data /var/lib/cutcheck --host a.example \\",
-      "    --credentials secrets/ --keepers a.example,b.example,c.example"
+      "    --credentials secrets/ --keepers a.example,b.example,c.example",
+      "",
+      "A new cluster of several nodes serves once `cutcheck cluster init` has founded it."
     })
 final class NodeCommand implements Callable<Integer> {
   private static final String DEFAULT = " (default: ${DEFAULT-VALUE}).";

@@ -54,11 +54,7 @@ class ObjectStoreTest {
         cluster.api(2).put("/v1/runs/run", Sample.of(folder, "other", 2).bytes()).is(409);
         report = cluster.api(2).get(run.reportPath()).text();
         assertThat(cluster.underReplicated(0)).isZero();
-        Eventually.holds(
-            "the node's note",
-            () -> Files.exists(cluster.node(0).data().resolve("store/ensemble.json")));
-        assertThat(cluster.node(0).data().resolve("store").toFile().list())
-            .containsExactly("ensemble.json");
+        assertThat(cluster.node(0).data().resolve("store").toFile().list()).isNullOrEmpty();
 
         cluster.api(0).put("/v1/suites/fails", "[q]\nquery = 'possibly true'\n").is(201);
         cluster.api(0).put("/v1/batches/night/checks/fails", "").is(202);

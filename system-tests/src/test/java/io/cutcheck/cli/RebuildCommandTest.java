@@ -289,7 +289,16 @@ class RebuildCommandTest {
       Files.move(saved.resolve("store"), node.data().resolve("store"));
       node.start();
       awaitAdvice(api);
-      rebuild(cluster, "--backup", backup, "--force");
+      Ran refused =
+          cutcheck("cluster", "rebuild", "--server", cluster.servers(), "--backup", backup);
+      assertThat(refused.exit()).isEqualTo(2);
+      assertThat(refused.err()).contains("move all but `store` out");
+      node.kill();
+      Files.move(node.data(), folder.resolve("second"));
+      Files.move(
+          folder.resolve("second/store"), Files.createDirectory(node.data()).resolve("store"));
+      node.start();
+      rebuild(cluster, "--backup", backup);
       cluster.awaitReady(0);
       assertThat(api.get("/v1/runs/kept/logs").is(200).bytes()).isEqualTo(tar(true));
       assertThat(job.call().exit()).isZero();

@@ -88,6 +88,7 @@ class SecuredClusterTest {
     "DELETE, /v1/runs/r, WRITE",
     "GET, /v1/suites/x/issues, READ",
     "PUT, /v1/suites/x/issues/i/mute, WRITE",
+    "POST, /admin/init, ADMIN",
     "POST, /admin/rebuild, ADMIN",
     "PUT, /v1/cluster/drain, ADMIN",
     "DELETE, /v1/cluster/drain, ADMIN",

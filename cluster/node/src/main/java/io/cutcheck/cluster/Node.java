@@ -9,6 +9,7 @@ import io.cutcheck.cluster.hooks.HookDispatcher;
 import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
+import io.cutcheck.cluster.http.InitRoute;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
@@ -175,6 +176,7 @@ public final class Node implements AutoCloseable {
             log,
             store::copies)
         .addTo(routes);
+    new InitRoute(coordination, log, this::obstacle).addTo(routes);
     new RecoveryRoutes(log, store.scratch(), forgotten).addTo(routes);
     new ClusterRoutes(
             catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
@@ -257,6 +259,10 @@ public final class Node implements AutoCloseable {
         refuseToStartWithAnotherStore();
         if (outage().orElse(null) instanceof String reason) {
           readiness.block(reason);
+          if (log.initAdvice().filter(reason::contains).isPresent() && !reason.equals(logged)) {
+            logged = reason;
+            LOG.info("not ready yet: {}", reason);
+          }
           Thread.sleep(POLL);
           continue;
         }
@@ -307,7 +313,7 @@ public final class Node implements AutoCloseable {
   private Optional<String> outage() {
     return coordination.ready()
         ? migration.whyNotReady().or(log::whyNotReady)
-        : Optional.of(coordination.whyNotReady());
+        : Optional.of(coordination.whyNotReady() + log.initAdvice().map(". "::concat).orElse(""));
   }
 
   public Routes routes() {

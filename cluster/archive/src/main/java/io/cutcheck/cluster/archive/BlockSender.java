@@ -52,7 +52,8 @@ final class BlockSender {
     if (!(block.home() instanceof BlockHome.Holders)) {
       throw new Unavailable("the cluster keeps its catalog in a bucket; give this node --store");
     }
-    if (refusal.getAndSet(null) instanceof Answer<Receipt> late) {
+    // A rebuild has since asked the disks itself, and that one may have been emptied for it.
+    if (refusal.getAndSet(null) instanceof Answer<Receipt> late && !block.isFirst()) {
       requireNothingAfter(block, late.node(), late.value().newest());
     }
     new Attempt(block, oneCopyWillDo).run();

@@ -245,6 +245,11 @@ public final class ClusterClient implements AutoCloseable {
     body(servers.download("/v1/cluster/backup", file));
   }
 
+  /** Founds the cluster, unless it exists. Returns once it serves. */
+  public ObjectNode init() throws IOException, InterruptedException {
+    return json(servers.send("POST", "/admin/init", noBody()));
+  }
+
   /** Replays the archive of a catalog that has stopped, or the backup if no archive is left. */
   public ObjectNode rebuild(Optional<Path> backup, boolean force)
       throws IOException, InterruptedException {

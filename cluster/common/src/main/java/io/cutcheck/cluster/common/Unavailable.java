@@ -8,6 +8,9 @@ public final class Unavailable extends IOException {
   /** What a node says while an upgrade is being carried out, for tools that wait for it. */
   public static final String UPGRADING = "the older version's catalog is being upgraded";
 
+  /** What it says while it waits for {@code cluster init}. */
+  public static final String NOT_FOUNDED = "no node that is up knows of a cluster";
+
   private static final int MOST_NAMED = 10;
 
   public Unavailable(String message) {

@@ -132,6 +132,11 @@ public final class Coordination implements Membership, AutoCloseable {
                     + " caught up");
   }
 
+  /** For the next seconds, a majority of blank ZooKeeper servers may start without the rest. */
+  public void allowFounding() {
+    server.ifPresent(EmbeddedServer::allowFounding);
+  }
+
   /** Whether the node is connected and a member, whatever its own ZooKeeper server does. */
   public boolean isMember() {
     return watcher.isPresent();

@@ -83,6 +83,15 @@ public final class CoordinationFlags {
       description = "Not a ZooKeeper server, though one is on this machine.")
   private boolean noServer;
 
+  // Gains that the only keeper, if it loses its disk, serves no empty catalog (not measured). Off
+  // because a node by itself is to work with one command. Give it if other nodes join that keeper.
+  // See journal/founding.md.
+  @Option(
+      names = "--await-init",
+      description =
+          "Though it is the only keeper, found no cluster before `cutcheck cluster init`.")
+  private boolean awaitInit;
+
   // Saves the embedded servers (not measured). Off because no node can guard that ensemble's disks
   // or heap. Give it if you already run and watch one. See journal/zookeeper.md and
   // journal/bugs/unseen-heap-is-not-guarded.md.
@@ -167,6 +176,7 @@ public final class CoordinationFlags {
         zookeeper != null,
         zookeeper != null ? zookeeperTls : secrets.isPresent(),
         server,
+        !awaitInit && server.filter(own -> founders.equals(List.of(own.self()))).isPresent(),
         secrets,
         Duration.ofMillis((long) (sessionSeconds * 1000)));
   }

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param externalEnsemble whether that ensemble is the operator's own, and not embedded in nodes
  * @param ensembleTls whether that ensemble asks for the cluster's certificate
  * @param server present if this node is one of the ZooKeeper servers
+ * @param foundsItself whether it is the only one, and needs no {@code cluster init}
  * @param sessionTimeout how long it may be silent before the others take it for dead
  */
 public record CoordinationOptions(
@@ -27,5 +28,6 @@ public record CoordinationOptions(
     boolean externalEnsemble,
     boolean ensembleTls,
     Optional<EmbeddedServerOptions> server,
+    boolean foundsItself,
     Optional<Credentials> credentials,
     Duration sessionTimeout) {}

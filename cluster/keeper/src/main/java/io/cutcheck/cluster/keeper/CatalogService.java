@@ -40,7 +40,7 @@ public final class CatalogService implements AutoCloseable {
    *
    * @param bySeats whether ZooKeeper is the operator's own, so that keepers are chosen by seats
    * @param sessionTimeout that of members
-   * @param ensemble ZooKeeper's connect string
+   * @param foundsItself as in {@link LogContext}
    */
   record Surroundings(
       Arbiter arbiter,
@@ -48,7 +48,7 @@ public final class CatalogService implements AutoCloseable {
       LogArchive archive,
       boolean bySeats,
       Duration sessionTimeout,
-      String ensemble,
+      boolean foundsItself,
       StoreMarks marks) {}
 
   /** Tells the ids of the catalogs whose runs lie on this node's disk. */
@@ -78,9 +78,9 @@ public final class CatalogService implements AutoCloseable {
             around.archive(),
             new CatalogReplica(around.rows(), around.archive(), level, tasks.clock()),
             new FileOffers(data.resolve("rows").resolve("backups"), peers, tasks),
-            new Reminders(data.resolve("heard.keepers.json"), peers, tasks),
             new KeeperList(peers, around.bySeats(), tasks.clock()),
             origin,
+            around.foundsItself(),
             around.sessionTimeout(),
             level);
     continuity = new Continuity(context, around.arbiter());
@@ -90,12 +90,7 @@ public final class CatalogService implements AutoCloseable {
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
     KeeperRows.serve(context);
-    var affiliation =
-        new Affiliation(
-            data.resolve("store"),
-            around.ensemble(),
-            () -> context.reminders().wereItsKeepers(context.keepers()));
-    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), affiliation, level);
+    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
     var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
@@ -104,13 +99,10 @@ public final class CatalogService implements AutoCloseable {
     endpoints.addAll(calls.endpoints());
     endpoints.addAll(around.archive().endpoints());
     endpoints.add(context.offers().endpoint());
-    endpoints.add(context.reminders().endpoint());
 
     election.start();
     continuity.start(keeper::barrier);
     poller.start();
-    affiliation.start(tasks, poller, heard);
-    context.reminders().start(context.keepers(), poller, heard);
     tasks.repeat("greeting a second keeper", GREET_SECOND_KEEPER_EVERY, keepers::greetSecond);
     tasks.repeat(
         "checking the store",
@@ -124,8 +116,7 @@ public final class CatalogService implements AutoCloseable {
   /**
    * Returns at once. The node must become a member without waiting for it to be ready.
    *
-   * @param data the node's folder, of which it uses {@code rows}, {@code archive}, {@code heard*}
-   *     and one file in {@code store}
+   * @param data the node's folder, of which it uses {@code rows}, {@code archive} and {@code heard}
    */
   public static CatalogService start(
       Path data,
@@ -148,7 +139,7 @@ public final class CatalogService implements AutoCloseable {
             archive,
             coordination.options().externalEnsemble(),
             coordination.options().sessionTimeout(),
-            coordination.options().ensemble(),
+            coordination.options().foundsItself(),
             marks);
     return new CatalogService(data, peers, tasks, origin, around);
   }
@@ -199,6 +190,37 @@ public final class CatalogService implements AutoCloseable {
         && Collections.disjoint(known.holders(), nodes);
   }
 
+  /** For a node that is not ready, if it has never heard of a cluster and would found none. */
+  public Optional<String> initAdvice() {
+    return Optional.of(NotServing.INIT_ADVICE)
+        .filter(_ -> !context.foundsItself() && heard.caller().heard() == null);
+  }
+
+  /**
+   * Has the leader found the cluster, unless it exists, and waits a while for it to serve.
+   *
+   * @return whether this call has founded it
+   * @throws InitRefused if a member or the bucket has another cluster's data, or this one's catalog
+   *     has stopped
+   */
+  public boolean init() throws IOException, InterruptedException {
+    boolean founded;
+    try {
+      founded = client.call(LogCall.ASK_INIT, heard.caller());
+    } catch (Unavailable e) {
+      throw e.getCause() instanceof NotServing why && why.isLasting()
+          ? new InitRefused(why.getMessage())
+          : e;
+    }
+    poller.refresh();
+    awaitReady();
+    if (new ServingCheck(context, client, heard, Optional.empty()).foreignStores().orElse(null)
+        instanceof String foreign) {
+      throw new InitRefused("a cluster is serving here, and " + foreign);
+    }
+    return founded;
+  }
+
   /**
    * Has the leader rebuild the catalog, and waits a while for the cluster to serve again.
    *
@@ -215,16 +237,8 @@ public final class CatalogService implements AutoCloseable {
               backup,
               summary.map(BackupSummary::owner).orElse(null));
       RebuildResult result = ask(repair);
-      if (result.changed()) {
-        return result;
-      }
-      var serving = new ServingCheck(context, client, heard, summary);
-      if (options.force() && serving.givesWayToBackup()) {
-        stopFor(repair.backupOf().cluster());
-        result = ask(repair);
-      }
       if (!result.changed()) {
-        serving.requireNothingLacking();
+        new ServingCheck(context, client, heard, summary).requireNothingLacking();
       }
       return result;
     } catch (InterruptedException e) {
@@ -256,16 +270,6 @@ public final class CatalogService implements AutoCloseable {
     return done.result();
   }
 
-  /** On the operator's word, shows the keepers what a node of that cluster would. */
-  private void stopFor(long cluster) {
-    var witness = new LogCall.Caller(null, context.level(), cluster);
-    try {
-      client.call(LogCall.READ, new LogCall.Read(witness, null, true));
-    } catch (Unavailable stopped) {
-      // The rebuild that follows finds out whether it has.
-    }
-  }
-
   private void awaitReady() throws Unavailable, InterruptedException {
     Clock clock = context.clock();
     for (long start = clock.nanoTime(); whyNotReady().orElse(null) instanceof String why; ) {
@@ -283,12 +287,7 @@ public final class CatalogService implements AutoCloseable {
 
   private LogCall.Sightings sightings(StoreMarks marks) throws IOException {
     Stream<Sighting> own = Stream.of(heard.caller().heard(), context.keeper().heard());
-    List<Sighting> relayed = context.reminders().received();
-    return new LogCall.Sightings(
-        Stream.concat(own.filter(Objects::nonNull), relayed.stream()).toList(),
-        relayed.size(),
-        heard.caller().clusterHere(),
-        marks.storeIds());
+    return new LogCall.Sightings(own.filter(Objects::nonNull).toList(), marks.storeIds());
   }
 
   /** The caller closes the tasks. */

@@ -4,7 +4,6 @@ import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 
 /**
@@ -54,13 +53,6 @@ record CatalogView(Rows rows, BlockId at) {
         && block.position() <= at.position()
         && block.cluster() == at.cluster()
         && !includes(block);
-  }
-
-  /** Whether a cluster that was at these ZooKeeper servers is this one, or was given up for it. */
-  boolean accountsForCluster(long id) {
-    return id == 0
-        || at != null && id == at.cluster()
-        || FormerClusters.read(rows).ids().contains(id);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Answer;
 import io.cutcheck.cluster.catalog.Row;
@@ -14,104 +15,134 @@ import io.cutcheck.cluster.keeper.RequestQueue.Pending;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Leads a cluster that has no block. Blank nodes look like a new cluster, so it writes nothing
- * before a client does: until then, any node that knows better can still stop it.
+ * Leads a cluster that has no block. Blank nodes can't tell a first start from a loss of all their
+ * disks, so they serve nothing until the operator says which it is, by {@code cluster init} or
+ * {@code cluster rebuild}. A node that is its own only keeper takes a client's first write for the
+ * former, and so can be restored until then. Nothing is founded beside another catalog's data.
  */
 final class Founding {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration BETWEEN_EXAMINATIONS = Duration.ofMillis(500);
   private static final int ASKED_TOGETHER = 100;
-  private static final int SESSIONS_FOR_A_KEEPER = 5;
+  private static final int SESSIONS_FOR_A_KEEPER = 2;
 
   private final LogContext context;
   private final Arbiter.Session session;
   private final ChainWriter chain;
   private final LeaderInbox inbox;
-  private final long cluster;
+  private final Consumer<NotServing> show;
+  private final long sinceNanos;
 
-  /** In a large cluster these are not asked twice in one session. Only keepers get reminders. */
-  private final Set<Member> blank;
+  /** In a large cluster these are not asked twice in one session. */
+  private final Set<Member> blank = new HashSet<>();
 
+  /**
+   * @param show takes null while the cluster answers from its empty rows
+   */
   Founding(
       LogContext context,
       Arbiter.Session session,
       ChainWriter chain,
       LeaderInbox inbox,
-      Set<Member> blank) {
-    this.blank = blank;
+      Consumer<NotServing> show) {
     this.context = context;
     this.session = session;
     this.chain = chain;
     this.inbox = inbox;
-    cluster = context.tasks().random().nextLong(1, Long.MAX_VALUE);
+    this.show = show;
+    sinceNanos = context.clock().nanoTime();
   }
 
-  /**
-   * Returns once block 1 is chosen, or a rebuild is asked for.
-   *
-   * @param show takes null while the cluster answers from its empty rows
-   */
-  void run(Consumer<NotServing> show) throws IOException, InterruptedException {
-    context.clock().sleep(Reminders.LISTENING);
-    awaitKeepers(show);
+  /** Returns once block 1 is chosen, or a rebuild is asked for. */
+  void run() throws IOException, InterruptedException {
+    awaitKeepers();
     List<Member> examined = null;
     long examinedAt = 0;
     while (!session.hasEnded()) {
       inbox.requireNoEvidence();
       List<Member> members = context.peers().all();
       if (examined == null
-          || !context.reminders().received().isEmpty()
           || members != examined && context.clock().hasElapsed(BETWEEN_EXAMINATIONS, examinedAt)) {
-        if (examine(false, show)) {
+        if (examine(false)) {
           return;
         }
         examined = members;
         examinedAt = context.clock().nanoTime();
-        show.accept(null);
+        show.accept(context.foundsItself() ? null : NotServing.notFounded());
       }
-      if (inbox.rebuilds().hasAny()) {
+      // Nodes that ran through a loss may be about to join, with what a rebuild needs.
+      boolean settled = context.foundsItself() || Rebuild.hasSettled(context, sinceNanos);
+      if (initIfAsked() || settled && inbox.rebuilds().hasAny()) {
         return;
       }
       if (inbox.commands().take(LOOK_EVERY)
               instanceof Pending<LogCall.Proposal, LogCall.Result> first
-          && isFoundedBy(first, show)) {
+          && isFoundedBy(first)) {
         return;
       }
     }
   }
 
-  /**
-   * Blank ZooKeeper servers start only once all have answered. So a keeper that is no member yet is
-   * about to be, unless it has died since, and it may have the data.
-   */
-  private void awaitKeepers(Consumer<NotServing> show) throws InterruptedException {
-    long since = context.clock().nanoTime();
+  /** Whether it has founded the cluster. What has stopped it earlier may have gone since. */
+  boolean initIfAsked() throws IOException, InterruptedException {
+    if (!(inbox.inits().poll() instanceof Pending<LogCall.Caller, Boolean> init)) {
+      return false;
+    }
+    try {
+      if (WentBack.shownBy(init.request(), CatalogView.BLANK).orElse(null)
+          instanceof WentBack evidence) {
+        throw evidence;
+      }
+      int majority = context.keepers().majority();
+      if (context.keepers().nodes().size() < majority) {
+        init.answer()
+            .completeExceptionally(
+                NotServing.forNow("a new cluster needs " + majority + " of its keepers"));
+        return false;
+      }
+      examine(true);
+      init.answer().complete(true);
+      return true;
+    } catch (WentBack | Diverged | Origin.Refused e) {
+      init.answer().completeExceptionally(NotServing.refused(e.getMessage()));
+      throw e;
+    } catch (IOException e) {
+      init.answer().completeExceptionally(NotServing.of(e));
+      throw e;
+    }
+  }
+
+  /** A keeper that is no member yet may be about to be, and may have the data. */
+  private void awaitKeepers() throws InterruptedException {
     Duration patience = context.sessionTimeout().multipliedBy(SESSIONS_FOR_A_KEEPER);
     while (context.peers().awaitsAServer()
         && !session.hasEnded()
-        && !context.clock().hasElapsed(patience, since)) {
-      show.accept(NotServing.forNow("a new cluster waits for all its keepers to join"));
+        && !context.clock().hasElapsed(patience, sinceNanos)) {
+      show.accept(NotServing.forNow("the keepers wait for the others to join"));
       context.clock().sleep(LOOK_EVERY);
     }
   }
 
   /** A command that would change a row founds the cluster, and is then sent again. */
-  private boolean isFoundedBy(
-      Pending<LogCall.Proposal, LogCall.Result> command, Consumer<NotServing> show)
+  private boolean isFoundedBy(Pending<LogCall.Proposal, LogCall.Result> command)
       throws IOException, InterruptedException {
     try {
+      if (!context.foundsItself()) {
+        return false;
+      }
       Transaction first = firstChanges(CatalogView.BLANK.rows());
       new MemberDuty(context.peers()).record(first);
       var trial = new Transaction(first, first.position());
       Answer answer = command.request().command().execute(trial);
       if (!trial.changes().isEmpty()) {
-        return examine(true, show);
+        return examine(true);
       }
       session.prove();
       command.answer().complete(new LogCall.Result(null, answer));
@@ -121,10 +152,10 @@ final class Founding {
     }
   }
 
-  /** Whether it has founded the cluster. */
-  private boolean examine(boolean wanted, Consumer<NotServing> show)
-      throws IOException, InterruptedException {
+  /** Whether it has founded the cluster. An older version's catalog needs nobody's word. */
+  private boolean examine(boolean wanted) throws IOException, InterruptedException {
     requireBlank();
+    long cluster = context.tasks().random().nextLong(1, Long.MAX_VALUE);
     try (var rows = new DraftRows(context.replica(), BlockId.origin(cluster))) {
       Optional<Snapshot> base = Optional.empty();
       Runnable hold =

@@ -6,21 +6,17 @@ import io.cutcheck.cluster.archive.SightingFile;
 /** The newest confirmed position that this node has heard of. */
 final class HeardPosition {
   private final SightingFile file;
-  private final Affiliation affiliation;
   private final int level;
   private volatile Sighting accepted;
 
-  HeardPosition(SightingFile file, Affiliation affiliation, int level) {
-    this.affiliation = affiliation;
+  HeardPosition(SightingFile file, int level) {
     this.file = file;
     this.level = level;
   }
 
   /** It may be from an earlier process, and of a history that the keepers lack. */
   LogCall.Caller caller() {
-    Sighting newest = file.newest().orElse(null);
-    long here = accepted instanceof Sighting at ? at.cluster() : affiliation.clusterHere(newest);
-    return new LogCall.Caller(newest, level, here);
+    return new LogCall.Caller(file.newest().orElse(null), level);
   }
 
   /** For the answer to a call that showed {@link #caller}. */

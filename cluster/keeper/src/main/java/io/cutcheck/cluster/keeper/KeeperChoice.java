@@ -82,8 +82,10 @@ final class KeeperChoice {
 
   <Q, A> A call(Upstream keeper, LogCall<Q, A> call, Q question)
       throws IOException, InterruptedException {
-    // An operator's rebuild comes just when all else fails.
-    if (context.peers().isLarge() && !call.equals(LogCall.ASK_REBUILD)) {
+    // An operator's word comes just when all else fails.
+    if (context.peers().isLarge()
+        && !call.equals(LogCall.ASK_REBUILD)
+        && !call.equals(LogCall.ASK_INIT)) {
       breaker.requireTurn();
     }
     boolean large = context.peers().isLarge();

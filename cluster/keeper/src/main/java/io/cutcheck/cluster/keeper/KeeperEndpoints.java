@@ -43,7 +43,8 @@ final class KeeperEndpoints {
     calls.serve(LogCall.NEWEST, this::newest);
     calls.serve(LogCall.IS_SILENT, this::isSilent);
     calls.serve(LogCall.BACKUP, this::backUp);
-    calls.serve(LogCall.ASK_REBUILD, this::rebuild);
+    calls.serve(LogCall.ASK_REBUILD, repair -> leader().call(LogCall.REBUILD, repair));
+    calls.serve(LogCall.ASK_INIT, caller -> leader().call(LogCall.INIT, caller));
   }
 
   /** Returns once the rows have all that was confirmed before. Null if the cluster is blank. */
@@ -75,16 +76,14 @@ final class KeeperEndpoints {
 
   private boolean has(LogCall.Caller caller) throws IOException, InterruptedException {
     Sighting heard = caller.heard();
-    if (heard == null && caller.clusterHere() == 0) {
+    if (heard == null) {
       return true;
     }
     if (!(recent.newest() instanceof Sighting own)) {
       return false;
     }
-    boolean sameTerm =
-        heard != null && own.open() == heard.open() && own.position() >= heard.position();
-    return sameTerm && own.cluster() == caller.clusterHere()
-        || context.replica().read(view -> WentBack.shownBy(caller, view).isEmpty());
+    boolean sameTerm = own.open() == heard.open() && own.position() >= heard.position();
+    return sameTerm || context.replica().read(view -> view.accountsFor(heard));
   }
 
   private LogCall.Results execute(LogCall.Commands commands)
@@ -151,11 +150,12 @@ final class KeeperEndpoints {
         .offer(out -> context.replica().read(view -> BackupFile.write(view, out)));
   }
 
-  private LogCall.Repaired rebuild(LogCall.Repair repair) throws IOException, InterruptedException {
+  /** Whether or not it serves. */
+  private Upstream leader() throws NotServing {
     KeeperRole role = election.role();
     if (role.leader() == null) {
       throw role.obstacle();
     }
-    return role.leader().call(LogCall.REBUILD, repair);
+    return role.leader();
   }
 }

@@ -4,10 +4,8 @@ import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.RequestQueue.Pending;
-import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -34,6 +32,7 @@ final class Leader implements KeeperRole {
   private final LeaderInbox inbox;
   private final long electedAtNanos;
   private volatile boolean blank = true;
+  private volatile boolean hasBlock;
   private volatile NotServing obstacle = NotServing.forNow("the catalog's leader is starting");
 
   Leader(
@@ -88,6 +87,17 @@ final class Leader implements KeeperRole {
     return inbox;
   }
 
+  /** Whether this call has founded the cluster. It fails unless that, or the cluster serves. */
+  boolean init(LogCall.Caller caller) throws IOException, InterruptedException {
+    if (!hasBlock) {
+      return inbox.inits().call(caller, LogCall.HANDLERS_PATIENCE);
+    }
+    if (obstacle() instanceof NotServing why) {
+      throw why;
+    }
+    return false;
+  }
+
   /** Returns when it steps down. */
   void run() throws IOException, InterruptedException {
     var chain = new ChainWriter(context, session);
@@ -98,16 +108,23 @@ final class Leader implements KeeperRole {
             continuity,
             shared,
             () -> show(NotServing.forNow(Unavailable.UPGRADING)));
-    var blankMembers = new HashSet<Member>();
+    var founding = new Founding(context, session, chain, inbox, this::show);
     long since = context.clock().nanoTime();
     while (!session.hasEnded() && context.olderMembers().whyNotLead(chain.head()).isEmpty()) {
-      boolean founding = false;
+      boolean founded = chain.head().block() != null;
+      if (founded) {
+        hasBlock = true;
+        inbox.inits().close(NotServing.forNow("the cluster exists, and its leader is starting"));
+      }
       try {
         if (chain.head().stopped() != null) {
           show(chain.head().stopped());
-        } else if (chain.head().block() == null) {
-          founding = true;
-          new Founding(context, session, chain, inbox, blankMembers).run(this::show);
+          if (!founded && founding.initIfAsked()) {
+            start.skipChecks();
+            continue;
+          }
+        } else if (!founded) {
+          founding.run();
           if (chain.head().block() != null) {
             start.skipChecks();
             continue;
@@ -126,8 +143,9 @@ final class Leader implements KeeperRole {
           LOG.warn(why.getMessage());
         }
         show(why);
+        inbox.inits().fail(e instanceof Origin.Refused ? NotServing.refused(e.getMessage()) : why);
         // The next leader would have to ask all of a large cluster's blank nodes again.
-        long asked = founding && context.peers().isLarge() ? context.peers().all().size() : 0;
+        long asked = !founded && context.peers().isLarge() ? context.peers().all().size() : 0;
         Duration longest = LONGEST_START.plus(LONGER_A_BLANK_NODE.multipliedBy(asked));
         if (context.clock().hasElapsed(longest, since) && !context.otherKeepers().isEmpty()) {
           return;

@@ -31,6 +31,7 @@ final class LeaderEndpoints {
     calls.serve(LogCall.BARRIER, this::barrier);
     calls.serve(LogCall.FOLLOW, this::feed);
     calls.serve(LogCall.REBUILD, this::rebuild);
+    calls.serve(LogCall.INIT, this::init);
     calls.serve(LogCall.CONFIRM, this::confirm);
     calls.serve(LogCall.VOUCH, asked -> shared.finds(LogBlock.decode(asked.encoded().getFirst())));
     calls.serve(
@@ -106,6 +107,13 @@ final class LeaderEndpoints {
   private LogCall.Repaired rebuild(LogCall.Repair repair) throws IOException, InterruptedException {
     if (election.role() instanceof Leader leader) {
       return leader.inbox().rebuilds().call(repair, LogCall.REBUILD.silence());
+    }
+    throw noLeader();
+  }
+
+  private boolean init(LogCall.Caller caller) throws IOException, InterruptedException {
+    if (election.role() instanceof Leader leader) {
+      return leader.init(caller);
     }
     throw noLeader();
   }

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.common.Clock;
 final class LeaderInbox {
   private final RequestQueue<LogCall.Proposal, LogCall.Result> commands;
   private final RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds;
+  private final RequestQueue<LogCall.Caller, Boolean> inits;
   private volatile WentBack evidence;
   private LogCall.Repair lastRepair;
   private RebuildResult lastRebuild;
@@ -13,6 +14,7 @@ final class LeaderInbox {
   LeaderInbox(Clock clock) {
     commands = new RequestQueue<>(clock);
     rebuilds = new RequestQueue<>(clock);
+    inits = new RequestQueue<>(clock);
   }
 
   RequestQueue<LogCall.Proposal, LogCall.Result> commands() {
@@ -21,6 +23,10 @@ final class LeaderInbox {
 
   RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds() {
     return rebuilds;
+  }
+
+  RequestQueue<LogCall.Caller, Boolean> inits() {
+    return inits;
   }
 
   void remember(LogCall.Repair repair, RebuildResult result) {
@@ -61,5 +67,6 @@ final class LeaderInbox {
   void close(NotServing why) {
     commands.close(why);
     rebuilds.close(why);
+    inits.close(why);
   }
 }

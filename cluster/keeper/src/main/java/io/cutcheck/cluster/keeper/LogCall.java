@@ -7,8 +7,6 @@ import io.cutcheck.cluster.catalog.Answer;
 import io.cutcheck.cluster.catalog.Envelope;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * A call between the nodes' parts of the log, and the messages of all such calls. A {@link
@@ -37,6 +35,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
       new LogCall<>("backup", Caller.class, Offer.class, WHOLE_CATALOG);
   static final LogCall<Repair, Repaired> ASK_REBUILD =
       new LogCall<>("ask-rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
+  static final LogCall<Caller, Boolean> ASK_INIT =
+      new LogCall<>("ask-init", Caller.class, Boolean.class, LONG);
 
   // From a keeper to the leader.
   static final LogCall<Commands, Results> PROPOSE =
@@ -47,6 +47,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
       new LogCall<>("follow", Following.class, Feed.class, Duration.ofSeconds(4));
   static final LogCall<Repair, Repaired> REBUILD =
       new LogCall<>("rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
+  static final LogCall<Caller, Boolean> INIT =
+      new LogCall<>("init", Caller.class, Boolean.class, LONG);
 
   // From the leader.
   static final LogCall<Caller, Sightings> SIGHTINGS =
@@ -67,12 +69,8 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   static final LogCall<Caller, Offer> ROWS =
       new LogCall<>("rows", Caller.class, Offer.class, WHOLE_CATALOG);
 
-  /**
-   * What a caller shows: the newest position that it has heard, and the format that it reads.
-   *
-   * @param clusterHere the one that it has last known at these ZooKeeper servers, or zero
-   */
-  record Caller(Sighting heard, int level, long clusterHere) {}
+  /** What a caller shows: the newest position that it has heard, and the format that it reads. */
+  record Caller(Sighting heard, int level) {}
 
   /**
    * @param cluster the one that the sender means, or zero if it knows of none. If the leader's is
@@ -119,26 +117,16 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
   /**
    * What a node knows of catalogs.
    *
-   * @param relayed how many, at the end of all, it has only from other nodes' reminders
-   * @param clusterHere as in a {@link Caller}
    * @param storeIds those of the catalogs whose runs lie on its disk
    */
-  record Sightings(List<Sighting> all, int relayed, long clusterHere, List<String> storeIds) {
-    Sightings {
-      storeIds = Objects.requireNonNullElse(storeIds, List.of());
-    }
-
+  record Sightings(List<Sighting> all, List<String> storeIds) {
     boolean remembers(long cluster) {
-      return own().anyMatch(it -> it.cluster() == cluster);
+      return all.stream().anyMatch(it -> it.cluster() == cluster);
     }
 
     boolean hasReached(Sighting block) {
-      return own()
+      return all.stream()
           .anyMatch(it -> it.cluster() == block.cluster() && it.position() >= block.position());
-    }
-
-    private Stream<Sighting> own() {
-      return all.subList(0, all.size() - relayed).stream();
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 /**
  * What the parts of the log on one node share.
  *
+ * @param foundsItself whether this node is its own only keeper, and needs no {@code cluster init}
  * @param level the newest format level that this node reads
  */
 record LogContext(
@@ -26,9 +27,9 @@ record LogContext(
     LogArchive archive,
     CatalogReplica replica,
     FileOffers offers,
-    Reminders reminders,
     KeeperList keepers,
     Origin origin,
+    boolean foundsItself,
     Duration sessionTimeout,
     int level) {
   Clock clock() {
@@ -53,7 +54,7 @@ record LogContext(
 
   /** How this keeper, rather than its node, shows itself. */
   LogCall.Caller keeper() {
-    return new LogCall.Caller(replica.recent().newest(), level, 0);
+    return new LogCall.Caller(replica.recent().newest(), level);
   }
 
   /** Asks these nodes side by side. The answers are in their order, and lack those that failed. */

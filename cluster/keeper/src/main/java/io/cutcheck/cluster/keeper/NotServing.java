@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.Diverged;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.util.Objects;
 
@@ -12,11 +13,17 @@ final class NotServing extends IOException {
     /** The leader can't start, since a part of the archive is away, or perhaps gone. */
     WITHOUT_ARCHIVE,
     REFUSED,
+    /** All nodes are blank, and nobody has said that the cluster is new. */
+    NOT_FOUNDED,
     /** The cluster has stopped. */
     STOPPED,
     /** It has stopped because a rebuild has taken its bucket. */
     DISPLACED
   }
+
+  static final String INIT_ADVICE =
+      "Only if this cluster is new, run `cutcheck cluster init --server URL`. If it has had data,"
+          + " start the nodes that still have it, or rebuild it from a backup";
 
   private final Kind kind;
 
@@ -31,6 +38,10 @@ final class NotServing extends IOException {
 
   static NotServing refused(String why) {
     return new NotServing(Kind.REFUSED, why);
+  }
+
+  static NotServing notFounded() {
+    return new NotServing(Kind.NOT_FOUNDED, Unavailable.NOT_FOUNDED + ". " + INIT_ADVICE);
   }
 
   static NotServing of(Exception cause) {

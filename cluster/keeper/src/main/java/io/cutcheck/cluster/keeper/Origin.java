@@ -24,6 +24,13 @@ public interface Origin {
         }
       };
 
+  /** There are rows, or traces of them, and they can't be taken until somebody acts. */
+  final class Refused extends IOException {
+    public Refused(String why) {
+      super(why);
+    }
+  }
+
   /** Rows on disk, which are empty at first. */
   interface Target {
     /** The transaction's position is 0, and it sees all earlier ones. It is held in memory. */

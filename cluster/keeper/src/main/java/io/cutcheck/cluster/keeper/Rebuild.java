@@ -1,15 +1,11 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.BlockId;
-import io.cutcheck.cluster.archive.BucketArchive;
-import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Row;
-import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.Terms;
@@ -21,7 +17,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class Rebuild {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuild.class);
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
-  private static final Duration YOUNG = Duration.ofDays(1);
   private static final String IN_DOUBT =
       " Every batch is in doubt, also one that begins later, and none passes until `cutcheck"
           + " cluster rebuild --accept PREFIX`. Send the latest runs, suites, pins and mutes again."
@@ -51,9 +45,9 @@ final class Rebuild {
     return new RebuildResult(false, position, "The cluster is serving, so nothing was changed.");
   }
 
-  /** Only such a cluster gives way to another, so that one stray disk can't end an old one. */
-  static boolean isYoung(Rows rows) {
-    return ClusterState.clock(rows) < YOUNG.toMillis();
+  /** Nodes that ran through the loss must first give up their sessions, and then join again. */
+  static boolean hasSettled(LogContext context, long leadingSinceNanos) {
+    return context.clock().hasElapsed(context.sessionTimeout().multipliedBy(3), leadingSinceNanos);
   }
 
   static RebuildRefused unreadableBackup(IOException why) {
@@ -69,22 +63,23 @@ final class Rebuild {
       throw new RebuildRefused("nothing was rebuilt: " + why);
     }
     if (head.block() == null && head.stopped() == null && repair.backup() == null) {
+      if (!context.foundsItself()) {
+        throw new RebuildRefused(
+            "nothing was rebuilt, because no node that is up knows of a catalog. "
+                + NotServing.INIT_ADVICE);
+      }
       return new RebuildResult(false, 0, "No node knows of a catalog, so nothing was changed.");
     }
     while (true) {
       List<Member> members = context.peers().all();
-      if (attempt(repair, hasSettled()).orElse(null) instanceof RebuildResult result) {
+      if (attempt(repair, hasSettled(context, leadingSinceNanos)).orElse(null)
+          instanceof RebuildResult result) {
         return result;
       }
       do {
         context.clock().sleep(LOOK_EVERY);
-      } while (members == context.peers().all() && !hasSettled());
+      } while (members == context.peers().all() && !hasSettled(context, leadingSinceNanos));
     }
-  }
-
-  /** Nodes that ran through the loss must first give up their sessions, and then join again. */
-  private boolean hasSettled() {
-    return context.clock().hasElapsed(context.sessionTimeout().multipliedBy(3), leadingSinceNanos);
   }
 
   /** Empty if there are doubts that a node which is about to join might remove. */
@@ -106,14 +101,14 @@ final class Rebuild {
       if (!settled) {
         return Optional.empty();
       }
-      OptionalLong rival = rival(rows, source, repair);
-      if (rival.isPresent()) {
-        try (DraftRows its = emptyRows()) {
-          RebuildSource other = source.givenUpFor(rival.getAsLong());
-          other.replay(its);
-          if (other.end().isPresent()
-              || repair.backupOf() != null && repair.backupOf().cluster() == rival.getAsLong()) {
-            return Optional.of(despiteDoubts(its, other, repair));
+      if (!isWanted(rows, source, repair)) {
+        for (long cluster : source.otherArchives()) {
+          try (DraftRows its = emptyRows()) {
+            RebuildSource other = RebuildSource.surveyOf(context, cluster);
+            other.replay(its);
+            if (isWanted(its, other, repair)) {
+              return Optional.of(despiteDoubts(its, other, repair));
+            }
           }
         }
       }
@@ -125,37 +120,14 @@ final class Rebuild {
     return backup != null && backup.cluster() != rows.at().cluster();
   }
 
-  /** The cluster in whose place blank nodes have founded the one that was replayed, if any. */
-  private OptionalLong rival(DraftRows replayed, RebuildSource source, LogCall.Repair repair)
+  /**
+   * Of several clusters, the backup's is meant, or else one whose runs have been left on a disk.
+   */
+  private static boolean isWanted(DraftRows replayed, RebuildSource source, LogCall.Repair repair)
       throws IOException, InterruptedException {
-    if (context.archive() instanceof BucketArchive) {
-      return OptionalLong.empty();
-    }
-    if (source.end().isPresent()) {
-      return rivalOf(replayed, source, repair);
-    }
-    // The other's archive may have been put back over its own, so only a keeper knows its age.
-    if (!(chain.head().block() instanceof LogBlock head)
-        || repair.backupOf() != null && repair.backupOf().cluster() == head.id().cluster()) {
-      return OptionalLong.empty();
-    }
-    try (DraftRows kept = new DraftRows(context.replica(), BlockId.origin(head.id().cluster()))) {
-      if (source.furtherRows(null).orElse(null) instanceof KeeperRows rows) {
-        rows.copyTo(kept, context);
-      }
-      return rivalOf(kept, source, repair);
-    }
-  }
-
-  private static OptionalLong rivalOf(
-      DraftRows replayed, RebuildSource source, LogCall.Repair repair)
-      throws IOException, InterruptedException {
-    if (!replayed.read(Rebuild::isYoung)) {
-      return OptionalLong.empty();
-    }
-    return isOfOtherCluster(repair.backupOf(), replayed) && source.hasDataOf(repair.backupOf())
-        ? OptionalLong.of(repair.backupOf().cluster())
-        : replayed.view(source::predecessor);
+    return repair.backupOf() == null
+        ? replayed.read(source::hasRunsOf)
+        : !isOfOtherCluster(repair.backupOf(), replayed);
   }
 
   private DraftRows emptyRows() {

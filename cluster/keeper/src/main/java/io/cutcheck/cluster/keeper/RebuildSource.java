@@ -36,10 +36,6 @@ final class RebuildSource {
 
   private final LogContext context;
   private final LogBlock head;
-
-  /** The end of the second cluster whose place this one would take, or null. */
-  private final BlockId givenUp;
-
   private final LongestChain chain;
   private final Map<String, LogCall.Sightings> sightings;
   private final List<String> doubts;
@@ -48,11 +44,10 @@ final class RebuildSource {
   /** The last forced rebuild in the archive, or null. Known after {@link #replay}. */
   private Sighting archivedRestore;
 
-  private RebuildSource(LogContext context, LogBlock head, OptionalLong cluster, BlockId givenUp)
+  private RebuildSource(LogContext context, LogBlock head, OptionalLong cluster)
       throws IOException, InterruptedException {
     this.context = context;
     this.head = head;
-    this.givenUp = givenUp;
     chain = context.archive().survey(cluster);
     sightings = context.sightings();
     doubts = new ArrayList<>(chain.doubts());
@@ -61,43 +56,44 @@ final class RebuildSource {
   /** Surveys the archive and the nodes. The head may be null. */
   static RebuildSource survey(LogContext context, LogBlock head)
       throws IOException, InterruptedException {
-    return new RebuildSource(context, head, clusterOf(head), null);
+    return new RebuildSource(context, head, clusterOf(head));
   }
 
-  /** What is left of another cluster, which would take the place of this one. */
-  RebuildSource givenUpFor(long cluster) throws IOException, InterruptedException {
-    BlockId last = end().isPresent() ? end().orElseThrow() : head.id();
-    var other = new RebuildSource(context, null, OptionalLong.of(cluster), last);
-    List<String> nodes =
-        sightings.keySet().stream()
-            .filter(node -> sightings.get(node).clusterHere() == cluster)
-            .toList();
-    other.doubts.addFirst(
-        "blank nodes have founded a second cluster, which --force gives up at %s. To keep it instead, empty the folders of the first one's nodes%s"
-            .formatted(other.givenUp, nodes.isEmpty() ? "" : ", " + nodes));
-    return other;
+  /** The same for one of {@link #otherArchives}. */
+  static RebuildSource surveyOf(LogContext context, long cluster)
+      throws IOException, InterruptedException {
+    var source = new RebuildSource(context, null, OptionalLong.of(cluster));
+    source.doubts.add("there are traces of several clusters, and --force gives the others up");
+    return source;
   }
 
-  /** A cluster that a node has known at these ZooKeeper servers, before the head's was founded. */
-  OptionalLong predecessor(CatalogView view) {
-    return sightings.values().stream()
-        .mapToLong(LogCall.Sightings::clusterHere)
-        .filter(cluster -> head != null && cluster != head.id().cluster())
-        .filter(cluster -> !view.accountsForCluster(cluster))
-        .findFirst();
-  }
-
-  boolean hasDataOf(LogCall.BackupOwner backup) {
-    return ForeignStores.anyHas(sightings, backup.storeId())
-        || sightings.values().stream().anyMatch(shown -> shown.clusterHere() == backup.cluster());
-  }
-
-  /** Those that have been at these ZooKeeper servers. */
-  List<Long> clustersOtherThan(long cluster) {
+  /** The other clusters of which a disk has blocks, unless something is left of the head's. */
+  List<Long> otherArchives() throws IOException, InterruptedException {
+    if (head == null
+        || end().isPresent()
+        || context.archive() instanceof BucketArchive
+        || furtherRows(null).isPresent()) {
+      return List.copyOf(chain.clusterOfDoubt().values());
+    }
+    LongestChain any = context.archive().survey(OptionalLong.empty());
     return Stream.concat(
-            sightings.values().stream().map(LogCall.Sightings::clusterHere),
-            Stream.ofNullable(givenUp).map(BlockId::cluster))
-        .filter(other -> other != 0 && other != cluster)
+            any.last().map(last -> last.id().cluster()).stream(),
+            any.clusterOfDoubt().values().stream())
+        .toList();
+  }
+
+  boolean hasRunsOf(Rows rows) {
+    return ForeignStores.anyHas(sightings, Terms.read(rows).storeId());
+  }
+
+  /** Those that ZooKeeper, a node or an archive knows of. */
+  List<Long> clustersOtherThan(long cluster) {
+    Stream<Long> heard =
+        sightings.values().stream().flatMap(shown -> shown.all().stream()).map(Sighting::cluster);
+    return Stream.of(
+            chain.clusterOfDoubt().values().stream(), heard, clusterOf(head).stream().boxed())
+        .flatMap(ids -> ids)
+        .filter(other -> other != cluster)
         .toList();
   }
 

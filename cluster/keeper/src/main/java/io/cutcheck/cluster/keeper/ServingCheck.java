@@ -17,13 +17,12 @@ final class ServingCheck {
   /**
    * @param open the number of the term that made the block which was asked for
    */
-  record Facts(String storeId, long open, boolean young) {}
+  record Facts(String storeId, long open) {}
 
   record Read(long position) implements Query<Facts> {
     @Override
     public Facts read(Rows rows) {
-      return new Facts(
-          Terms.read(rows).storeId(), HistoryTable.openAt(rows, position), Rebuild.isYoung(rows));
+      return new Facts(Terms.read(rows).storeId(), HistoryTable.openAt(rows, position));
     }
   }
 
@@ -45,22 +44,13 @@ final class ServingCheck {
                     || it.moment().open() != read.open());
   }
 
-  /** Whether the cluster was founded during the restore of that backup, and force can end it. */
-  boolean givesWayToBackup() {
-    return facts.young()
-        && lackedBackup
-            .map(it -> it.owner().storeId())
-            .filter(id -> !id.equals(facts.storeId()) && ForeignStores.anyHas(shown, id))
-            .isPresent();
+  /** Which members have another catalog's runs, in words. */
+  Optional<String> foreignStores() {
+    return ForeignStores.among(shown, facts.storeId()).inWords();
   }
 
   void requireNothingLacking() throws RebuildRefused {
-    Optional<String> foreign = ForeignStores.among(shown, facts.storeId()).inWords();
-    if (givesWayToBackup()) {
-      throw new RebuildRefused(
-          "nothing was rebuilt, because another cluster than the backup's is serving here, and %s. If blank nodes have founded it during the restore, add --force, which gives it up"
-              .formatted(foreign.orElseThrow()));
-    }
+    Optional<String> foreign = foreignStores();
     if (lackedBackup.isPresent()) {
       throw new RebuildRefused(
           "nothing was rebuilt, because the cluster is serving, though it lacks calls that the"
@@ -69,7 +59,7 @@ final class ServingCheck {
     }
     if (foreign.isPresent()) {
       throw new RebuildRefused(
-          "nothing was rebuilt, because the cluster is serving, though %s. If they have joined the wrong cluster, correct their --keepers or --zookeeper. To bring that catalog back, give its --backup, or stop all nodes, empty the folders of the other ones, start all, and repeat this"
+          "nothing was rebuilt, because the cluster is serving, though %s. If they have joined the wrong cluster, correct their --keepers or --zookeeper. To bring that catalog back, stop all nodes, move the folders of the other ones away, start all, and repeat this"
               .formatted(foreign.get()));
     }
   }

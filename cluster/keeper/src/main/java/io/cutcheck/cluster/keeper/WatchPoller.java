@@ -94,6 +94,9 @@ final class WatchPoller {
 
   /** Nodes that are only starting are no reason for a rebuild, which scripts may act on. */
   private String explain(NotServing why) {
+    if (why.kind() == NotServing.Kind.NOT_FOUNDED && heard.caller().heard() != null) {
+      return "this node has served a cluster of which the keepers know nothing";
+    }
     boolean stuck =
         why.kind() == NotServing.Kind.WITHOUT_ARCHIVE
             && context.clock().hasElapsed(context.sessionTimeout().multipliedBy(3), troubleSince);
@@ -115,11 +118,6 @@ final class WatchPoller {
   /** Null if the last poll succeeded. */
   NotServing.Kind trouble() {
     return trouble instanceof NotServing why ? why.kind() : null;
-  }
-
-  /** Whether the last poll was answered, if only to say that the cluster has stopped. */
-  boolean isAnswered() {
-    return !(trouble instanceof NotServing why) || why.isLasting();
   }
 
   /** Null until a keeper has answered. */

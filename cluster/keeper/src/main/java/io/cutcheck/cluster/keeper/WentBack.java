@@ -27,28 +27,20 @@ final class WentBack extends IOException {
   /** What a caller knows that the rows don't account for. */
   static Optional<WentBack> shownBy(LogCall.Caller caller, CatalogView view) {
     List<Sighting> heard = Stream.ofNullable(caller.heard()).toList();
-    return shownBy(
-        "a node", new LogCall.Sightings(heard, 0, caller.clusterHere(), List.of()), view);
+    return shownBy("a node", heard, view);
   }
 
-  private static Optional<WentBack> shownBy(
-      String node, LogCall.Sightings shown, CatalogView view) {
-    for (Sighting heard : shown.all()) {
-      if (!view.accountsFor(heard)) {
-        return Optional.of(shownBy(node, heard, view));
-      }
-    }
-    return view.accountsForCluster(shown.clusterHere())
-        ? Optional.empty()
-        : Optional.of(
-            new WentBack(
-                node + " has the data of another cluster, which was at these keepers' addresses"));
+  private static Optional<WentBack> shownBy(String node, List<Sighting> shown, CatalogView view) {
+    return shown.stream()
+        .filter(heard -> !view.accountsFor(heard))
+        .findFirst()
+        .map(heard -> shownBy(node, heard, view));
   }
 
   /** The first thing that these nodes know and the rows don't account for. */
   static Optional<WentBack> among(Map<String, LogCall.Sightings> shown, CatalogView view) {
     return shown.entrySet().stream()
-        .flatMap(node -> shownBy(node.getKey(), node.getValue(), view).stream())
+        .flatMap(node -> shownBy(node.getKey(), node.getValue().all(), view).stream())
         .findFirst();
   }
 }

@@ -56,7 +56,7 @@ class LargeClusterTest {
               log.start(node);
             }
           }
-          log.await("the blank nodes answer", () -> log.service("n0").whyNotReady().isEmpty());
+          log.await("the blank nodes wait", () -> log.asksForInit("n0"));
           log.start(holder);
           cluster.clock().sleep(Duration.ofSeconds(10));
           assertThat(log.asksForRebuild("n0")).isTrue();
@@ -139,7 +139,7 @@ class LargeClusterTest {
 
   private static SimulatedLog founded(SimulatedCluster cluster) throws Exception {
     var log = new SimulatedLog(cluster, NODES, Home.DISKS, Set.of());
-    log.startAll();
+    log.found();
     log.execute("n0", new Ledger.Append("first", 0));
     log.awaitWhole();
     return log;

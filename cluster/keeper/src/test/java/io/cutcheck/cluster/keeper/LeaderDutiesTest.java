@@ -40,7 +40,7 @@ class LeaderDutiesTest {
   private static SimulatedLog founded(SimulatedCluster cluster, int nodes, Home home)
       throws Exception {
     var log = new SimulatedLog(cluster, nodes, home, Set.of());
-    log.startAll();
+    log.found();
     log.execute("n0", new Ledger.Append("first", 0));
     log.awaitWhole();
     return log;
@@ -96,7 +96,7 @@ class LeaderDutiesTest {
                         cluster.clock(), ahead.computeIfAbsent(node.id(), _ -> new AtomicLong()));
                 return new BackgroundTasks(clock, node.threads(), cluster.random());
               };
-          log.startAll();
+          log.found();
           log.execute("n0", new Ledger.Append("first", 0));
           for (AtomicLong clock : ahead.values()) {
             cluster.clock().sleep(Duration.ofSeconds(20));
@@ -253,6 +253,7 @@ class LeaderDutiesTest {
           log.startAll();
           log.await("n0 is elected", () -> log.arbiter.leader().equals(Optional.of("n0")));
           log.arbiter.heal();
+          log.cluster.clients().once("init", () -> log.init("n1"));
 
           assertOnlyTheMirrorIsRefused(log);
           assertThat(log.read("n1", new Ledger.All())).hasSize(1);
@@ -475,6 +476,7 @@ class LeaderDutiesTest {
         3,
         cluster -> {
           SimulatedLog log = founded(cluster, 4, Home.DISKS);
+          cluster.clock().sleep(Duration.ofSeconds(6)); // Until it has seen that the others follow.
           String first = log.arbiter.leader().orElseThrow();
           cluster.zooKeeper().elect(first);
           for (int i = 0; i < 100; i++) {

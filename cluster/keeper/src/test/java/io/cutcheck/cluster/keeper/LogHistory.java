@@ -55,6 +55,8 @@ final class LogHistory implements SimulatedCluster.Scenario {
     load = new LedgerLoad(log, log.anyOf(List.of(0, 0, 2, 16)));
     note(size + " nodes, " + log.home + (log.bySeats ? ", by seats" : ""));
     log.startAll();
+    // Beside the first faults, until it has worked once.
+    cluster.clients().once("init", this::init);
     for (int round = 0; round < ROUNDS; round++) {
       if (round > 0 && cluster.random().nextInt(5) < 2) {
         load.requireAllIsWell();
@@ -70,6 +72,17 @@ final class LogHistory implements SimulatedCluster.Scenario {
     }
     log.awaitWhole();
     load.requireAllIsWell();
+  }
+
+  private void init() throws InterruptedException {
+    while (log.nodes.stream().allMatch(node -> log.service(node).status().position() == 0)) {
+      String node = log.anyOf(log.nodes);
+      CatalogService service = log.service(node);
+      if (!cluster.node(node).isKilled()) {
+        cluster.node(node).tasks().once("init", service::init);
+      }
+      cluster.clock().sleep(Duration.ofMillis(500));
+    }
   }
 
   private void disturb() throws IOException, InterruptedException {

@@ -159,6 +159,7 @@ class LogProcessesTest {
 
   private void start(int count, Optional<String> zooKeeper) throws Exception {
     nodes = new LogProcesses(folder, count, zooKeeper);
+    nodes.await(() -> nodes.get(0, "init", Boolean.class), _ -> true);
     nodes.awaitWhole();
     for (int node = 0; node < count; node++) {
       int asked = node;

@@ -24,7 +24,7 @@ class PromisedCopiesTest {
         cluster -> {
           var log = new SimulatedLog(cluster, 3, SimulatedLog.Home.DISKS, Set.of());
           log.bySeats = true;
-          log.startAll();
+          log.found();
           log.awaitWhole();
           log.execute("n0", terms(0, 1));
           log.execute("n0", terms(1, promised));

@@ -50,7 +50,7 @@ class RebuildTest {
         3,
         cluster -> {
           var log = new SimulatedLog(cluster, nodes, home, Set.of());
-          log.startAll();
+          log.found();
           log.awaitWhole();
           append(log, "a", "b");
           log.awaitWhole();
@@ -156,7 +156,7 @@ class RebuildTest {
           blank(log, log.nodes);
           log.bucket.objects().clear();
           log.startAll();
-          log.awaitWhole();
+          log.await("the blank nodes wait", () -> log.asksForInit("n3"));
           byte[] cut = Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1);
           Path damaged = Files.write(backup.resolveSibling("damaged"), cut);
           assertThatThrownBy(() -> log.rebuild("n3", true, Optional.of(damaged)))
@@ -260,21 +260,6 @@ class RebuildTest {
   }
 
   @Test
-  void aBlankClusterIsNeitherBackedUpNorFoundedByTheAttempt() {
-    SimulatedCluster.play(
-        0,
-        cluster -> {
-          var log = new SimulatedLog(cluster, 4, Home.DISKS, Set.of());
-          log.startAll();
-          var bytes = new ByteArrayOutputStream();
-          assertThatThrownBy(() -> cluster.node("n3").call(() -> backUp(log.service("n3"), bytes)))
-              .hasMessageContaining("nothing to back up");
-          assertThat(bytes.size()).isZero();
-          assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
-        });
-  }
-
-  @Test
   void aRebuildFromABackupMayBeRepeatedThoughItHasLeftASnapshot() {
     play(
         3,
@@ -288,7 +273,7 @@ class RebuildTest {
                       log.blankDisk().folder().resolveSibling("backup"), bytes.toByteArray()));
           blank(log, log.nodes);
           log.startAll();
-          log.awaitWhole();
+          log.await("the blank nodes wait", () -> log.asksForInit("n0"));
           log.arbiter.failNextWrite();
 
           RebuildResult result;
@@ -327,7 +312,7 @@ class RebuildTest {
   }
 
   @Test
-  void aNodeThatKnowsBetterStopsBlankNodesBeforeTheirFirstWrite() {
+  void aNodeThatKnowsBetterStopsBlankNodes() {
     play(
         5,
         Home.DISKS,
@@ -339,7 +324,7 @@ class RebuildTest {
             log.start(keeper);
           }
           log.cluster.clock().sleep(Duration.ofMinutes(1));
-          assertThat(log.execute("n0", new Ledger.Peek())).isEqualTo(Ledger.Entry.NONE);
+          assertThatThrownBy(() -> append(log, "eager")).hasMessageContaining("cluster init");
           assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
           log.startAll();
           log.await(
@@ -353,6 +338,7 @@ class RebuildTest {
         });
   }
 
+  /** By a `cluster init` that should not have been given. */
   private static void foundAnew(SimulatedLog log) throws Exception {
     log.cluster.clock().sleep(Duration.ofSeconds(6));
     log.kill("n3");
@@ -361,16 +347,16 @@ class RebuildTest {
     for (String keeper : log.keepers()) {
       log.start(keeper);
     }
+    assertThat(log.init("n0")).isTrue();
     append(log, "new");
   }
 
   @Test
-  void aClusterIsNotStoppedByNodesThatComeFromOtherKeepers() {
+  void aClusterIsNotStoppedByAnothersNodes() {
     play(
         5,
         Home.DISKS,
         log -> {
-          log.ensemble = "x0,x1,n2";
           foundAnew(log);
           log.startAll();
           log.awaitWhole();
@@ -379,53 +365,44 @@ class RebuildTest {
         });
   }
 
-  @Test
-  void aClusterThatWasFoundedInTheOldOnesPlaceStopsAndGivesWayToIt() {
+  /** The second has run for longer, and its archive has come to lie beside the first one's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstClusterComesBackOnceTheSecondOnesFoldersAreMovedAway(boolean byBackup) {
     play(
-        6,
+        5,
         Home.DISKS,
         log -> {
-          log.kill("n5");
-          log.setDisk("n5", log.blankDisk());
-          foundAnew(log);
-          log.start("n5");
-          log.cluster.clock().sleep(Duration.ofMinutes(2));
-          log.kill("n5");
-          log.start("n3");
-          log.start("n4");
-          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
-          assertThatThrownBy(() -> names(log, "n1")).hasMessageContaining("cluster rebuild");
-          assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
-              .isInstanceOf(RebuildRefused.class)
-              .hasMessageContainingAll("second cluster", "[n3, n4]", "--force");
-
-          log.rebuild("n0", true, NO_BACKUP);
-          log.startAll();
-          log.awaitWhole();
+          Optional<Path> backup = backupWithStore(log, "first");
           append(log, "c");
-          assertThat(names(log, "n5")).containsExactly("a", "b", "c");
+          foundAnew(log);
+          log.execute("n0", new ReviseTerms(Terms.NONE.withStore("second", Terms.DISKS)));
+          log.storeIds.put("n4", List.of("first"));
+          log.startAll();
+          log.cluster.clock().sleep(Duration.ofMinutes(5));
+          assertThatThrownBy(() -> log.init("n0"))
+              .isInstanceOf(InitRefused.class)
+              .hasMessageContaining("[n4] hold the runs of another catalog");
+          assertThatThrownBy(() -> log.rebuild("n0", true, NO_BACKUP))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("[n4] hold the runs of another catalog", "move the folders");
+
+          blank(log, log.keepers());
+          log.startAll();
+          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
+          Optional<Path> given = byBackup ? backup : NO_BACKUP;
+          assertThatThrownBy(() -> log.rebuild("n0", false, given))
+              .isInstanceOf(RebuildRefused.class)
+              .hasMessageContainingAll("several clusters", "--force");
+          log.rebuild("n0", true, given);
+          log.awaitWhole();
+          append(log, "d");
+          assertThat(names(log, "n4")).containsExactly("a", "b", "c", "d");
 
           log.awaitWhole();
           log.arbiter.rollBack(Arbiter.Versioned.ABSENT);
           log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
           assertThat(log.rebuild("n0", false, NO_BACKUP).changed()).isTrue();
-        });
-  }
-
-  @Test
-  void theSecondClusterGoesOnWholeOnceTheFirstOnesDisksAreEmptied() {
-    play(
-        5,
-        Home.DISKS,
-        log -> {
-          foundAnew(log);
-          log.start("n3");
-          log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
-          log.kill("n3");
-          log.setDisk("n3", log.blankDisk());
-          log.start("n3");
-          assertThat(log.rebuild("n0", false, NO_BACKUP).changed()).isTrue();
-          assertThat(names(log, "n0")).containsExactly("new");
         });
   }
 
@@ -452,6 +429,7 @@ class RebuildTest {
           blank(log, log.nodes);
           log.storeIds.put("n4", List.of("first"));
           log.startAll();
+          assertThatThrownBy(() -> log.init("n0")).isInstanceOf(InitRefused.class);
           assertThatThrownBy(() -> append(log, "new")).hasMessageContaining("cluster rebuild");
 
           log.storeIds.put("n3", List.of("other"));
@@ -466,14 +444,14 @@ class RebuildTest {
   }
 
   @Test
-  void aClusterThatWasFoundedBeforeTheRestoredRunsCameGivesWayToTheirBackup() {
+  void aClusterThatWasFoundedBeforeTheRestoredRunsCameIsNoSuccessOfARebuild() {
     play(
         5,
         Home.DISKS,
         log -> {
           Optional<Path> backup = backupWithStore(log, "first");
           blank(log, log.nodes);
-          log.startAll();
+          log.found();
           append(log, "new");
           assertThatThrownBy(() -> log.rebuild("n0", true, backup))
               .isInstanceOf(RebuildRefused.class)
@@ -481,12 +459,14 @@ class RebuildTest {
 
           log.storeIds.put("n4", List.of("first"));
           for (Optional<Path> given : List.of(NO_BACKUP, backup)) {
-            assertThatThrownBy(() -> log.rebuild("n0", false, given))
+            assertThatThrownBy(() -> log.rebuild("n0", true, given))
                 .isInstanceOf(RebuildRefused.class)
-                .hasMessageContaining("[n4] hold the runs of another catalog");
+                .hasMessageContaining("stop all nodes");
           }
           assertThat(names(log, "n1")).containsExactly("new");
-          assertThat(log.rebuild("n3", true, backup).changed()).isTrue();
+          blank(log, log.nodes);
+          log.startAll();
+          assertThat(log.rebuild("n3", false, backup).changed()).isTrue();
           assertThat(names(log, "n1")).containsExactly("a", "b");
         });
   }
@@ -750,7 +730,10 @@ class RebuildTest {
             log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
             assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
                 .isInstanceOf(RebuildRefused.class);
+            assertThatThrownBy(() -> log.init("n0")).isInstanceOf(InitRefused.class);
             log.rebuild("n0", true, NO_BACKUP);
+          } else {
+            log.init("n0");
           }
           append(log, "c");
           assertThat(log.read("n1", new Ledger.GetState()).forcedAt() > 0).isEqualTo(isOfARun);
@@ -841,22 +824,24 @@ class RebuildTest {
         3,
         Home.DISKS,
         log -> {
+          log.execute("n0", new ReviseTerms(Terms.NONE.withStore("first", Terms.DISKS)));
           log.cluster.clock().sleep(Duration.ofSeconds(6));
           var copies = new HashMap<String, SimulatedLog.Disk>();
           for (String node : log.nodes) {
             copies.put(node, log.copyOfDisk(node));
           }
           blank(log, log.nodes);
-          log.startAll();
+          log.found();
           append(log, "new");
           for (String node : log.nodes) {
             log.kill(node);
             log.setDisk(node, copies.get(node));
+            log.storeIds.put(node, List.of("first"));
           }
           log.startAll();
           assertThatThrownBy(() -> log.rebuild("n0", false, NO_BACKUP))
               .isInstanceOf(RebuildRefused.class)
-              .hasMessageContainingAll("second cluster", "the archive up to");
+              .hasMessageContainingAll("several clusters", "the archive up to");
           log.rebuild("n0", true, NO_BACKUP);
           assertThat(names(log, "n1")).containsExactly("a", "b");
         });
@@ -940,39 +925,6 @@ class RebuildTest {
 
           assertThat(second).isGreaterThan(first + (1L << 30));
           assertThat(restoreAfterLoss(log, backup)).isGreaterThan(second + 10_000);
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFolderOf30StopsASecondClusterOnlyAtItsOwnKeepers(boolean sameKeepers) {
-    play(
-        5,
-        Home.DISKS,
-        log -> {
-          log.cluster.clock().sleep(Duration.ofSeconds(6));
-          for (String node : List.of("n3", "n4")) {
-            log.kill(node);
-            Files.delete(log.disk(node).folder().resolve("store/ensemble.json"));
-          }
-          blank(log, log.keepers());
-          if (!sameKeepers) {
-            log.rename("n1", "x1");
-            log.rename("n2", "x2");
-          }
-          for (String keeper : log.keepers()) {
-            log.start(keeper);
-          }
-          append(log, "new");
-          log.startAll();
-
-          if (sameKeepers) {
-            log.await("a rebuild is asked for", () -> log.asksForRebuild("n0"));
-            log.rebuild("n0", true, NO_BACKUP);
-          }
-          log.awaitWhole();
-          log.cluster.clock().sleep(Duration.ofSeconds(30));
-          assertThat(names(log, "n3")).isEqualTo(sameKeepers ? List.of("a", "b") : List.of("new"));
         });
   }
 

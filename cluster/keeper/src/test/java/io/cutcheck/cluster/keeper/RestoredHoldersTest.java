@@ -88,7 +88,7 @@ class RestoredHoldersTest {
 
   private static SimulatedLog started(SimulatedCluster cluster, int nodes) throws Exception {
     var log = new SimulatedLog(cluster, nodes, Home.DISKS, Set.of());
-    log.startAll();
+    log.found();
     log.awaitWhole();
     append(log, "early");
     log.await(

@@ -60,7 +60,6 @@ final class SimulatedLog {
   final Map<String, Duration> bucketDelays = new HashMap<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
   Optional<Duration> putsAnsweredAfter = Optional.empty();
-  String ensemble = "n0,n1,n2";
   Origin origin = Origin.NONE;
   Consumer<String> afterStart = _ -> {};
   Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
@@ -128,6 +127,25 @@ final class SimulatedLog {
     }
   }
 
+  /** The first start. */
+  void found() throws IOException, InterruptedException {
+    startAll();
+    init(nodes.getFirst());
+  }
+
+  /** As the command, which asks again until the cluster serves or is refused. */
+  boolean init(String node) throws IOException, InterruptedException {
+    for (long start = cluster.clock().nanoTime(); ; ) {
+      try {
+        return cluster.node(node).call(service(node)::init);
+      } catch (Unavailable e) {
+        if (cluster.clock().hasElapsed(LONGEST_RECOVERY, start)) {
+          throw e;
+        }
+      }
+    }
+  }
+
   void start(String id) throws IOException, InterruptedException {
     int level = levels.getOrDefault(id, FormatLevel.OLDEST_SERVED);
     boolean runsZooKeeper = !bySeats && keepers().contains(id);
@@ -152,7 +170,7 @@ final class SimulatedLog {
             archive,
             bySeats,
             SimulatedNode.SESSION_TIMEOUT,
-            ensemble,
+            !bySeats && nodes.size() == 1,
             () -> storeIds.getOrDefault(id, List.of()));
     services.put(
         id, new CatalogService(disk.folder(), node.peers(), tasksOf.apply(node), origin, around));
@@ -253,6 +271,10 @@ final class SimulatedLog {
 
   boolean asksForRebuild(String node) {
     return service(node).whyNotReady().filter(why -> why.contains("cluster rebuild")).isPresent();
+  }
+
+  boolean asksForInit(String node) {
+    return service(node).whyNotReady().filter(why -> why.contains("cluster init")).isPresent();
   }
 
   void await(String what, BooleanSupplier condition) throws InterruptedException {

@@ -25,9 +25,15 @@ import java.util.function.Consumer;
  *     cluster's life
  * @param credentials their folder, or null
  * @param flags the user's flags with which the nodes last came up. Null in a file of 3.0 or before
+ * @param unfounded whether every {@code up} has failed so far, so that blank nodes have lost
+ *     nothing
  */
 public record LocalCluster(
-    List<LocalNode> nodes, int keeperPort, String credentials, List<String> flags) {
+    List<LocalNode> nodes,
+    int keeperPort,
+    String credentials,
+    List<String> flags,
+    boolean unfounded) {
   private static final String FILE = "cluster.json";
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -50,8 +56,8 @@ public record LocalCluster(
 
   /**
    * Starts the nodes that aren't running, and returns once each is ready or {@linkplain
-   * #whyAwaitsRebuild awaits a rebuild}. A folder that holds a cluster keeps its data and its
-   * ZooKeeper servers, and may be given more nodes.
+   * #whyAwaitsOperator awaits an operator}. Only a new folder's cluster is founded. One that holds
+   * a cluster keeps its data and its ZooKeeper servers, and may be given more nodes.
    */
   public static LocalCluster up(ClusterSpec plan) throws IOException, InterruptedException {
     Path secrets = credentialsIn(Files.createDirectories(plan.folder()));
@@ -60,11 +66,12 @@ public record LocalCluster(
     }
     FurtherFlags earlier =
         existsIn(plan.folder()) ? read(plan.folder()).keptFlags() : FurtherFlags.of(List.of());
+    boolean isNew = !existsIn(plan.folder()) || read(plan.folder()).unfounded;
     NodeCommandLines commands = commandsFor(plan, earlier.with(plan.nodeArguments()));
     List<LocalNode> nodes = new ArrayList<>();
     try (var started = new StartedNodes()) {
       for (int index = 0; index < plan.nodes(); index++) {
-        LocalNode node = commands.node(index);
+        LocalNode node = commands.node(index, isNew);
         Optional<ProcessHandle> running = node.process();
         if (running.isEmpty() && !FreePorts.isFree(node.url().getPort())) {
           throw new IOException("port " + node.url().getPort() + " is in use; try another --port");
@@ -77,11 +84,13 @@ public record LocalCluster(
               nodes,
               commands.keeperPort(),
               plan.secure() ? secrets.toString() : null,
-              commands.flags().words());
+              commands.flags().words(),
+              false);
       // A flag that the nodes refuse must not stay.
-      new LocalCluster(nodes, cluster.keeperPort, cluster.credentials, earlier.words())
-          .write(plan.folder());
-      cluster.awaitReady(
+      var starting =
+          new LocalCluster(nodes, cluster.keeperPort, cluster.credentials, earlier.words(), isNew);
+      starting.write(plan.folder());
+      starting.awaitReady(
           started.byIndex(), START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
       cluster.write(plan.folder());
       started.keep();
@@ -111,7 +120,7 @@ public record LocalCluster(
             (int) old.nodes.stream().filter(LocalNode::keeper).count(),
             old.keeperPort,
             flags);
-    if (!commands.node(0).url().equals(old.urls().getFirst()) && !old.processes().isEmpty()) {
+    if (!commands.url(0).equals(old.urls().getFirst()) && !old.processes().isEmpty()) {
       throw new IllegalArgumentException(
           "the cluster is running at " + old.urls().getFirst() + "; take it down first");
     }
@@ -136,11 +145,13 @@ public record LocalCluster(
         : Optional.of(Credentials.read(Path.of(credentials)));
   }
 
-  /** Empty unless a node says that the catalog was lost. The rebuild needs all nodes running. */
-  public Optional<String> whyAwaitsRebuild() throws IOException, InterruptedException {
+  /**
+   * Empty unless a node says that the catalog is lost or blank. A rebuild needs all nodes running.
+   */
+  public Optional<String> whyAwaitsOperator() throws IOException, InterruptedException {
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
       for (URI node : urls()) {
-        if (probe.whyAwaitsRebuild(node).orElse(null) instanceof String reason) {
+        if (probe.whyAwaitsOperator(node).orElse(null) instanceof String reason) {
           return Optional.of(reason);
         }
       }
@@ -183,8 +194,16 @@ public record LocalCluster(
     List<URI> keepers = nodes.stream().filter(LocalNode::keeper).map(LocalNode::url).toList();
     long deadline = System.nanoTime() + limit.toNanos();
     try (ReadinessProbe probe = new ReadinessProbe(readCredentials())) {
-      for (LocalNode node : nodes) {
-        while (!probe.isReady(node.url()) && probe.whyAwaitsRebuild(node.url()).isEmpty()) {
+      var steps = new ArrayList<Map.Entry<LocalNode, Step>>();
+      nodes.forEach(node -> steps.add(Map.entry(node, probe::hasStarted)));
+      if (unfounded) {
+        // All are members by now, so that any which has been given old data is asked about it.
+        steps.add(Map.entry(nodes.getFirst(), probe::init));
+        nodes.forEach(node -> steps.add(Map.entry(node, probe::hasLeftBlank)));
+      }
+      for (var step : steps) {
+        LocalNode node = step.getKey();
+        while (!step.getValue().isDone(node.url())) {
           for (var entry : started.entrySet()) {
             if (!entry.getValue().isAlive()) {
               throw failure(nodes.get(entry.getKey()), "has ended");
@@ -199,6 +218,10 @@ public record LocalCluster(
         }
       }
     }
+  }
+
+  private interface Step {
+    boolean isDone(URI node) throws IOException, InterruptedException;
   }
 
   private static IOException failure(LocalNode node, String what) throws IOException {

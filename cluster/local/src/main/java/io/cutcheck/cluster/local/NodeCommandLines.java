@@ -25,13 +25,16 @@ record NodeCommandLines(
   private static final long HEAP_MIB_A_CORE = 2800;
   private static final long MOST_HEAP_MIB = 12_000;
 
-  /** The node, not yet started. */
-  LocalNode node(int index) {
+  /** The node, not yet started. Only a new cluster of one may found itself. */
+  LocalNode node(int index, boolean isNew) {
     Path data = plan.folder().resolve("node-" + index);
     List<String> command = java(data);
     command.addAll(List.of(plan.mainClass(), "node", "--id", "node-" + index));
     command.addAll(List.of("--data", data.toString(), "--host", HOST));
     command.addAll(List.of("--port", "" + (plan.port() + index), "--keepers", serverList()));
+    if (zooKeeperServers == 1 && !(isNew && plan.nodes() == 1)) {
+      command.add("--await-init");
+    }
     command.addAll(
         index < zooKeeperServers
             ? List.of("--keeper-port", "" + keeperPort(index))
@@ -44,9 +47,13 @@ record NodeCommandLines(
           List.of("--credentials", LocalCluster.credentialsIn(plan.folder()).toString()));
     }
     command.addAll(flags.words());
-    URI url =
-        URI.create((plan.secure() ? "https://" : "http://") + HOST + ":" + (plan.port() + index));
-    return new LocalNode(url, 0, data.toString(), data + ".log", index < zooKeeperServers, command);
+    return new LocalNode(
+        url(index), 0, data.toString(), data + ".log", index < zooKeeperServers, command);
+  }
+
+  URI url(int index) {
+    return URI.create(
+        (plan.secure() ? "https://" : "http://") + HOST + ":" + (plan.port() + index));
   }
 
   /** Those at the end of the commands that the cluster's nodes were last given. */

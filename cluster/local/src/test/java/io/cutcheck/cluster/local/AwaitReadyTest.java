@@ -44,7 +44,8 @@ class AwaitReadyTest {
     try {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       String log = Files.writeString(folder.resolve("log"), "").toString();
-      new LocalCluster(List.of(new LocalNode(url, 0, "", log, true, List.of())), 0, null, null)
+      new LocalCluster(
+              List.of(new LocalNode(url, 0, "", log, true, List.of())), 0, null, null, false)
           .awaitReady(Map.of(), Duration.ofMillis(200));
     } finally {
       server.stop(0);

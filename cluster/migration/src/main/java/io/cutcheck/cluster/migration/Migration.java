@@ -167,6 +167,8 @@ public final class Migration implements Origin {
             lock.catalogId().ifPresent(_ -> busySinceNanos = tasks.clock().nanoTime());
             return step.take(catalog, lock);
           });
+    } catch (Unavailable e) {
+      throw e.getCause() instanceof UpgradeRefused ? new Refused(e.getMessage()) : e;
     } finally {
       busySinceNanos = null;
     }

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.peer.HttpTransport;
 import io.cutcheck.cluster.peer.Member;
-import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 
 /**
@@ -42,8 +41,7 @@ public record PeerGuard(Peers peers) implements Routes.Handler {
    */
   private boolean isFromThisCluster(Member self, String caller, HttpCall call) {
     String called = call.requestHeader(HttpTransport.TO_SESSION).orElse("");
-    return call.path().startsWith(PeerEndpoint.ACROSS_CLUSTERS)
-        || called.equals(HttpTransport.sessionOf(self))
+    return called.equals(HttpTransport.sessionOf(self))
         || peers.all().stream().map(HttpTransport::sessionOf).anyMatch(caller::equals);
   }
 }

@@ -11,9 +11,6 @@ import java.util.function.UnaryOperator;
  * @param pattern a path under {@code /peer/}, in which {@code {key}} stands for one segment
  */
 public record PeerEndpoint(String method, String pattern, Handler handler) {
-  /** Calls under this path are answered though the caller has no session in the node's cluster. */
-  public static final String ACROSS_CLUSTERS = "/peer/any/";
-
   /** What the caller sent. */
   public interface Request {
     /** The path's segment at {@code {key}}. */

@@ -42,6 +42,12 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Blank servers listen for that so long, before they begin a history of their own. */
   private static final Duration LISTENING = ANNOUNCING.multipliedBy(4);
 
+  /** Only so long after its own start does a founder go on without those that may be starting. */
+  private static final Duration STRAGGLERS = Duration.ofSeconds(15);
+
+  /** A {@code cluster init} that has been given up must leave no permission behind. */
+  private static final Duration FOUNDING_ALLOWED = Duration.ofSeconds(3);
+
   /** Names the reconfiguration that has made it a server, so that a forgotten flag does nothing. */
   private static final String JOINED_BY = "joined-by";
 
@@ -69,6 +75,7 @@ public final class EmbeddedServer implements AutoCloseable {
   private volatile boolean candidate;
   private volatile Optional<String> mistake = Optional.empty();
   private volatile Runnable onRoleChange = () -> {};
+  private volatile Long foundingAllowedAtNanos;
   private volatile boolean closed;
   private boolean hasServed;
   private String lastSaid = "";
@@ -166,7 +173,20 @@ public final class EmbeddedServer implements AutoCloseable {
   }
 
   private Optional<ServerStatus> status() {
-    return Optional.ofNullable(status.get());
+    return Optional.ofNullable(status.get()).map(this::withOperatorsWord);
+  }
+
+  /** For the next seconds, a majority of blank servers may start without the rest. */
+  public void allowFounding() {
+    foundingAllowedAtNanos = System.nanoTime();
+  }
+
+  private ServerStatus withOperatorsWord(ServerStatus own) {
+    return foundingAllowedAtNanos instanceof Long at
+            && !hasPassed(FOUNDING_ALLOWED, at)
+            && hasPassed(STRAGGLERS, started)
+        ? own.asFounding()
+        : own;
   }
 
   private void run() {
@@ -265,7 +285,7 @@ public final class EmbeddedServer implements AutoCloseable {
       known.addAll(statuses.callers());
     }
     known.remove(options.self());
-    return statuses.survey(self, own, founders, known);
+    return statuses.survey(self, withOperatorsWord(own), founders, known);
   }
 
   /** If the server may not start yet, this says why and pauses. */

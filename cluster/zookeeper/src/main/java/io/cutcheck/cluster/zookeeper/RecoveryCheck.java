@@ -129,6 +129,9 @@ record RecoveryCheck(
     if (heard.size() == peersIn(ensemble).count()) {
       return true; // Waiting could teach nothing more.
     }
+    if (founds() && all().anyMatch(ServerStatus::founding)) {
+      return 2 * (heard.size() + 1) > ensemble.servers().size(); // Nothing can have been forgotten.
+    }
     // One stale disk is allowed for. Each further blank one is no witness.
     long blank = Stream.concat(heard.stream(), Stream.of(own)).filter(ServerStatus::blank).count();
     int size = ensemble.servers().size();

@@ -9,6 +9,7 @@ package io.cutcheck.cluster.zookeeper;
  * @param proposed the newest ensemble that it has heard of, committed or not
  * @param history null if the disk is damaged, or the server is of an earlier version
  * @param current whether the disk is known to be where the server's last life left it
+ * @param founding whether the operator is just now saying that the cluster is new
  */
 record ServerStatus(
     Phase phase,
@@ -18,7 +19,20 @@ record ServerStatus(
     Ensemble proposed,
     int znodes,
     History history,
-    boolean current) {
+    boolean current,
+    boolean founding) {
+
+  ServerStatus(
+      Phase phase,
+      long position,
+      long acceptedEpoch,
+      Ensemble committed,
+      Ensemble proposed,
+      int znodes,
+      History history,
+      boolean current) {
+    this(phase, position, acceptedEpoch, committed, proposed, znodes, history, current, false);
+  }
 
   /** As the earlier versions have it. */
   ServerStatus(
@@ -44,6 +58,11 @@ record ServerStatus(
 
   static ServerStatus blank(Phase phase, Ensemble founders) {
     return new ServerStatus(phase, 0, 0, founders, founders, 0);
+  }
+
+  ServerStatus asFounding() {
+    return new ServerStatus(
+        phase, position, acceptedEpoch, committed, proposed, znodes, history, current, true);
   }
 
   /** Whether the two disks can't be states of one history. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * The other clusters whose place this one has taken, by a forced rebuild.
  *
- * @param ids their nodes stop this cluster no more
+ * @param ids what is left of their archives raises no doubt in a rebuild
  * @param storeIds disks with these marks are now this cluster's
  * @param takenAt the position at which the last was added, or zero. The stamps of their files say
  *     nothing about what came before that

@@ -1,0 +1,43 @@
+package io.cutcheck.cli;
+
+import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ClusterException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "init",
+    description =
+        "Found a new cluster, once its nodes are started. Waits for a majority of the keepers, and"
+            + " exits with 0 when the cluster serves. One that exists is left as it is. Exits with"
+            + " 2 if a node has another cluster's data. Never run it after disks were lost.")
+final class InitCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ServerOptions servers;
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the nodes (default: ${DEFAULT-VALUE}).")
+  private long patienceSeconds = 120;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (ClusterClient cluster =
+        servers.connect(servers.urls(), Duration.ofSeconds(patienceSeconds))) {
+      spec.commandLine().getOut().println(cluster.init().path("message").asText());
+      return ExitCode.OK.number();
+    } catch (ClusterException e) {
+      if (e.status() == 409) {
+        throw new UsageError("cutcheck: " + e.getMessage()); // Exit 4 would ask for another try.
+      }
+      throw e;
+    }
+  }
+}
