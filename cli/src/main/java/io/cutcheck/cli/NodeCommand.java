@@ -257,6 +257,9 @@ final class NodeCommand implements Callable<Integer> {
       if (place.id().contains("/") || place.id().contains(",") || place.id().startsWith(".")) {
         NameRule.require(place.id());
       }
+      if (copies > 1 && s3.settings().store().isEmpty()) {
+        CoordinationFlags.requireKnownMachine(place);
+      }
       if (repairMib < 1 || repairMib > MOST_REPAIR_MIB) {
         throw new IllegalArgumentException("--repair-rate must be from 1 to " + MOST_REPAIR_MIB);
       }

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import static io.cutcheck.cli.Ran.cutcheck;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -42,6 +43,33 @@ class DrainCommandTest {
       assertThat(cutcheck("cluster", "drain", server, "node-3").exit()).isZero();
       assertThat(cutcheck("cluster", "drain", server, "--cancel").exit()).isZero();
       run.upload(cluster.api(0));
+    }
+  }
+
+  @Test
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
+  void aMachineThatIsLeftAloneRecordsNoDrainButThatOfAllTheOthers(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 5);
+        var other = cluster.movedTo("127.0.0.2", 4)) {
+      cluster.node(4).stop();
+      other.start();
+      var there = new Api(URI.create("http://127.0.0.2:" + cluster.url(4).getPort()));
+      Eventually.holds("it to be ready", () -> there.get("/readyz").status() == 200);
+      Api api = cluster.api(0);
+      Sample.of(folder, "run", 1).upload(api);
+      other.kill();
+
+      byte[] none = new byte[0];
+      Eventually.holds(
+          "a refusal",
+          () -> api.put("/v1/runs/run/pin", none).is(503).text().contains("URL node-4"));
+      api.put("/v1/cluster/drain", "{\"nodes\": [\"node-3\"]}".getBytes(UTF_8)).is(503);
+      assertThat(cluster.api(1).get("/v1/cluster/drain").json().get("nodes")).isEmpty();
+
+      assertThat(cutcheck("cluster", "drain", "--server=" + cluster.url(0), "node-4").exit())
+          .isZero();
+      api.put("/v1/runs/run/pin", none).is(204);
     }
   }
 

@@ -31,7 +31,6 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.services.Handover;
 import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.AcknowledgingCatalog;
 import io.cutcheck.cluster.store.Drains;
 import io.cutcheck.cluster.store.ForgottenFiles;
 import io.cutcheck.cluster.store.RunStore;
@@ -166,11 +165,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, store.endpoints());
     PeerRoutes.add(routes, List.of(coordinators.endpoint()));
     PeerRoutes.add(routes, services.endpoints());
-    TeamRoutes.addTo(
-        routes,
-        new AcknowledgingCatalog(catalog, store),
-        tasks.clock(),
-        settings.place().credentials().isPresent());
+    TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
     new DrainRoutes(
             new Drains(catalog, peers, () -> coordination.configuredServers().size()),
             log,

@@ -48,7 +48,8 @@ final class BlockSender {
         .flatMap(HolderLink::lastReceipt);
   }
 
-  void confirm(LogBlock block, boolean oneCopyWillDo) throws IOException, InterruptedException {
+  Confirmation confirm(LogBlock block, boolean oneCopyWillDo)
+      throws IOException, InterruptedException {
     if (!(block.home() instanceof BlockHome.Holders)) {
       throw new Unavailable("the cluster keeps its catalog in a bucket; give this node --store");
     }
@@ -56,7 +57,10 @@ final class BlockSender {
     if (refusal.getAndSet(null) instanceof Answer<Receipt> late && !block.isFirst()) {
       requireNothingAfter(block, late.node(), late.value().newest());
     }
-    new Attempt(block, oneCopyWillDo).run();
+    var attempt = new Attempt(block, oneCopyWillDo);
+    attempt.run();
+    return new Confirmation(
+        List.copyOf(attempt.synced), List.copyOf(attempt.complete), List.copyOf(attempt.refusing));
   }
 
   /** While the head has not gone back, no disk has anything beyond it or in its slot. */
@@ -81,6 +85,7 @@ final class BlockSender {
     private final Set<String> asked = new LinkedHashSet<>();
     private final Set<Member> pending = new LinkedHashSet<>();
     private final Set<Member> synced = new LinkedHashSet<>();
+    private final Set<Member> complete = new LinkedHashSet<>();
     private final Set<Member> refusing = new LinkedHashSet<>();
     private final List<String> problems = new ArrayList<>();
     private final long startedAtNanos = clock.nanoTime();
@@ -196,6 +201,9 @@ final class BlockSender {
         }
       } else if (answer.value().newest().equals(block.id())) {
         synced.add(answer.node());
+        if (answer.value().state() == Holder.State.COMPLETE) {
+          complete.add(answer.node());
+        }
       } else {
         requireNothingAfter(block, answer.node(), answer.value().newest());
       }

@@ -141,8 +141,9 @@ public final class DiskArchive implements LogArchive {
   }
 
   @Override
-  public void confirm(LogBlock block, int copies) throws IOException, InterruptedException {
-    sender.confirm(block, copies == 1);
+  public Optional<Confirmation> confirm(LogBlock block, int copies)
+      throws IOException, InterruptedException {
+    return Optional.of(sender.confirm(block, copies == 1));
   }
 
   @Override

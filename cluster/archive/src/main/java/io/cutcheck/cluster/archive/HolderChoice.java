@@ -148,7 +148,10 @@ final class HolderChoice {
     return chosen.stream().sorted().toList();
   }
 
-  /** Two nodes, on two machines and in two zones if the members are; or the only node there is. */
+  /**
+   * Two nodes, on two machines and in two zones if the members are; or the only node there is. That
+   * is the most that can be had, and lets a leader start. It decides itself what it acknowledges.
+   */
   boolean suffice(Collection<Member> synced, List<String> listed, boolean oneCopyWillDo) {
     return suffice(synced, listed, oneCopyWillDo, Set.of());
   }

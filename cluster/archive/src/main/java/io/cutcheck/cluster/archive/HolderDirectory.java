@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.archive;
 
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.FailureDomains;
+import io.cutcheck.cluster.common.Placed;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.util.Collection;
@@ -12,7 +14,7 @@ import java.util.stream.Stream;
 /** Every member's holder. The node's own is called directly, even while it has no session. */
 final class HolderDirectory {
   private record Listing(
-      Member self, List<Member> members, List<Member> all, Function<Member, String> machine) {}
+      Member self, List<Member> members, List<Member> all, Function<Placed, String> machine) {}
 
   private final Peers peers;
   private final BackgroundTasks tasks;
@@ -43,7 +45,7 @@ final class HolderDirectory {
   }
 
   /** Tells their machines apart. */
-  Function<Member, String> machine() {
+  Function<Placed, String> machine() {
     return listing().machine();
   }
 
@@ -53,7 +55,7 @@ final class HolderDirectory {
     Member self = peers.self();
     if (known.members() != members || !self.equals(known.self())) {
       List<Member> all = Stream.concat(Stream.of(self), others().stream()).toList();
-      listing = known = new Listing(self, members, all, Member.machinesOf(all));
+      listing = known = new Listing(self, members, all, FailureDomains.machinesOf(all));
     }
     return known;
   }

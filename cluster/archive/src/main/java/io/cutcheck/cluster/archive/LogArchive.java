@@ -61,9 +61,12 @@ public interface LogArchive {
    *
    * @param copies the most that any node has promised of each run, or 0 if none has. With 1, one
    *     disk confirms a block if no other can take it
+   * @return empty in a bucket
    */
-  default void confirm(LogBlock block, int copies) throws IOException, InterruptedException {
+  default Optional<Confirmation> confirm(LogBlock block, int copies)
+      throws IOException, InterruptedException {
     confirm(block);
+    return Optional.empty();
   }
 
   /** The block's holders. For one that is away, the member that has its disk now, if any. */

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,20 @@ public record Envelope(String type, JsonNode body) {
 
   /** Runs the command. One that is refused, or fails, leaves the transaction as it was. */
   public Answer execute(Transaction tx) {
-    return answer(() -> tx.atomically(inner -> Answer.of(open(Command.class).apply(inner))));
+    return execute(tx, (_, _) -> {});
+  }
+
+  /** The same, with a check that sees the rows as the command leaves them, and may refuse it. */
+  public Answer execute(Transaction tx, BiConsumer<Command<?>, Rows> check) {
+    return answer(
+        () ->
+            tx.atomically(
+                inner -> {
+                  Command<?> command = open(Command.class);
+                  Answer answer = Answer.of(command.apply(inner));
+                  check.accept(command, inner);
+                  return answer;
+                }));
   }
 
   public Answer read(Rows rows) {

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
+import io.cutcheck.cluster.common.Placed;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.zookeeper.EmbeddedServerOptions;
 import io.cutcheck.cluster.zookeeper.Reconfiguration;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Option;
 
 /** The flags that place a node in a cluster. One command line can serve every machine. */
 public final class CoordinationFlags {
+  private static final Path PROC = Path.of("/proc");
+
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
@@ -38,13 +41,23 @@ public final class CoordinationFlags {
   private String id;
 
   // Gains runs that outlast a whole rack or zone (not measured). Off because a node can't find out
-  // its zone. Give it when machines fail together, as virtual machines of one host do. See
-  // journal/bugs/copies-share-one-machine.md.
+  // its zone. Give it when machines fail together. See journal/bugs/copies-share-one-machine.md.
   @Option(
       names = "--zone",
       paramLabel = "NAME",
       description = "Its rack or zone; copies go to different zones.")
   private String zone = "";
+
+  // Keeps copies off one host where its nodes can't see that they share it (not measured). Off
+  // because the kernel tells that, outside virtual machines and system containers. Give it in
+  // those. See journal/declared-layout.md.
+  @Option(
+      names = "--machine",
+      paramLabel = "NAME",
+      description =
+          "The physical machine, the same for all nodes on it; copies go to different machines."
+              + " Needed in LXC, systemd-nspawn and virtual machines (default: the kernel tells).")
+  private String machine = "";
 
   @Option(
       names = "--keepers",
@@ -170,6 +183,7 @@ public final class CoordinationFlags {
         URI.create((secrets.isPresent() ? "https://" : "http://") + name + ":" + httpPort),
         address,
         zone,
+        machine.isBlank() ? OwnMachine.bootId(PROC) : Placed.STATED + machine.strip(),
         zookeeper != null
             ? zookeeper
             : founders.stream().map(ServerAddress::toString).collect(Collectors.joining(",")),
@@ -179,6 +193,25 @@ public final class CoordinationFlags {
         !awaitInit && server.filter(own -> founders.equals(List.of(own.self()))).isPresent(),
         secrets,
         Duration.ofMillis((long) (sessionSeconds * 1000)));
+  }
+
+  /**
+   * For a node whose disk counts as one of several copies.
+   *
+   * @throws IllegalArgumentException if nothing can tell which other nodes share its machine
+   */
+  public static void requireKnownMachine(CoordinationOptions place) {
+    requireKnownMachine(place, PROC);
+  }
+
+  static void requireKnownMachine(CoordinationOptions place, Path proc) {
+    require(
+        place.listen().isLoopbackAddress()
+            || place.machine().startsWith(Placed.STATED)
+            || !OwnMachine.hidesBootId(proc),
+        "this container has a boot id of its own, as in LXC or systemd-nspawn, so all copies of a"
+            + " run could land on its host: give --machine NAME, the same for every node on that"
+            + " host");
   }
 
   private String advertisedHost(InetAddress address) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param url where peers and clients reach its HTTP server
  * @param listen the interface that all its ports bind
+ * @param machine see {@link io.cutcheck.cluster.common.Placed#machine}
  * @param ensemble ZooKeeper's connect string
  * @param externalEnsemble whether that ensemble is the operator's own, and not embedded in nodes
  * @param ensembleTls whether that ensemble asks for the cluster's certificate
@@ -24,6 +25,7 @@ public record CoordinationOptions(
     URI url,
     InetAddress listen,
     String zone,
+    String machine,
     String ensemble,
     boolean externalEnsemble,
     boolean ensembleTls,

@@ -20,7 +20,7 @@ final class MemberNames {
         member.url().getAuthority(),
         URLEncoder.encode(member.zone(), UTF_8),
         member.runsZooKeeper() ? "k" : "n",
-        member.kernel(),
+        URLEncoder.encode(member.machine(), UTF_8),
         URLEncoder.encode(member.address(), UTF_8),
         String.valueOf(member.formatLevel()));
   }
@@ -33,7 +33,7 @@ final class MemberNames {
         URI.create(parts[2] + "://" + parts[3]),
         URLDecoder.decode(parts[4], UTF_8),
         parts[5].equals("k"),
-        parts[6],
+        URLDecoder.decode(parts[6], UTF_8),
         URLDecoder.decode(parts[7], UTF_8),
         Integer.parseInt(parts[8]));
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import io.cutcheck.cluster.archive.Confirmation;
 import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.Snapshot;
@@ -23,6 +24,7 @@ final class ChainWriter {
   private final Arbiter.Session session;
   private Arbiter.Versioned stored;
   private HeadValue head;
+  private Optional<Confirmation> confirmation = Optional.empty();
 
   ChainWriter(LogContext context, Arbiter.Session session)
       throws IOException, InterruptedException {
@@ -34,6 +36,11 @@ final class ChainWriter {
 
   HeadValue head() {
     return head;
+  }
+
+  /** Of the block that was last appended. Empty in a bucket. */
+  Optional<Confirmation> confirmation() {
+    return confirmation;
   }
 
   /** A failure ends the session. */
@@ -72,7 +79,7 @@ final class ChainWriter {
       throws IOException, InterruptedException {
     while (true) {
       try {
-        context.archive().confirm(block, copies);
+        confirmation = context.archive().confirm(block, copies);
         return;
       } catch (Diverged e) {
         throw e;

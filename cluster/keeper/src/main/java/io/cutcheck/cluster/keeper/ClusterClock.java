@@ -58,6 +58,11 @@ final class ClusterClock implements AutoCloseable {
     return due;
   }
 
+  /** Has the next tick come at once. */
+  void hasten() {
+    due = true;
+  }
+
   /** It writes a row even if no time counts: the block is the archive's heartbeat. */
   void record(Transaction tx) {
     if (due) {

@@ -37,10 +37,10 @@ final class CommandBatch implements AutoCloseable {
   }
 
   /** Also takes those that wait by now. One that is meant for another cluster is not run. */
-  void execute(Transaction tx, long cluster) {
+  void execute(Transaction tx, long cluster, LayoutGuard guard) {
     while (answers.size() < commands.size()) {
       LogCall.Proposal next = commands.getLast().request();
-      answers.add(next.cluster() == cluster ? next.command().execute(tx) : null);
+      answers.add(next.cluster() == cluster ? next.command().execute(tx, guard::check) : null);
       if (tx.bytes() < ENOUGH_BYTES && commands.size() < ENOUGH_COMMANDS) {
         add(queue.poll());
       }

@@ -32,6 +32,7 @@ final class CommandLoop implements AutoCloseable {
   private final ChainWriter chain;
   private final LeaderInbox inbox;
   private final MemberDuty members;
+  private final LayoutGuard guard;
   private final ClusterClock clock;
   private final WorkOffDuty work;
   private final Snapshotter snapshots;
@@ -43,6 +44,7 @@ final class CommandLoop implements AutoCloseable {
     this.chain = chain;
     this.inbox = inbox;
     members = new MemberDuty(context.peers());
+    guard = new LayoutGuard(context.peers(), chain);
     clock = new ClusterClock(context);
     work = new WorkOffDuty(context.clock());
     snapshots = new Snapshotter(context);
@@ -56,6 +58,9 @@ final class CommandLoop implements AutoCloseable {
       try (var batch =
           new CommandBatch(inbox.commands(), work.isDue() ? Duration.ZERO : LOOK_EVERY)) {
         requireFit();
+        if (guard.awaitsHolder()) {
+          clock.hasten();
+        }
         if (!batch.isEmpty()
             || work.isDue()
             || members.isDue()
@@ -91,16 +96,25 @@ final class CommandLoop implements AutoCloseable {
     } else if (!batch.isEmpty()) {
       session.prove(); // An answer that changes nothing is a read.
     }
-    batch.answer(context.replica().recent().newest());
+    if (context.replica().read(view -> guard.mayAnswer(view.rows()))) {
+      batch.answer(context.replica().recent().newest());
+    } else {
+      batch.fail(NotServing.forNow("only one machine or zone has stored the change"));
+    }
   }
 
   private Changes execute(Rows rows, CommandBatch batch) {
     BlockId head = chain.head().block().id();
     var tx = new Transaction(rows, head.position() + 1);
+    guard.begin(tx);
     members.record(tx);
     clock.record(tx);
-    batch.execute(tx, head.cluster());
-    work.record(tx);
+    batch.execute(tx, head.cluster(), guard);
+    if (guard.admits(tx)) {
+      work.record(tx);
+    } else {
+      work.postpone();
+    }
     return new Changes(tx.changes(), HistoryTable.level(tx));
   }
 

@@ -80,7 +80,9 @@ final class MemberDuty {
               workers.contains(member),
               member.formatLevel(),
               true,
-              member.runsZooKeeper());
+              member.runsZooKeeper(),
+              member.machine(),
+              member.address());
       if (!row.equals(absent.remove(member.id()))) {
         new Join(row).apply(tx);
       }

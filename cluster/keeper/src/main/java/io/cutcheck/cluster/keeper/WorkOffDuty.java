@@ -29,6 +29,11 @@ final class WorkOffDuty {
     return mayHaveMore;
   }
 
+  /** Until the next block. */
+  void postpone() {
+    mayHaveMore = false;
+  }
+
   void record(Transaction tx) {
     mayHaveMore = false;
     long start = clock.nanoTime();

@@ -48,7 +48,6 @@ class PromisedCopiesTest {
         List.of(
             new Terms.Promise(1, List.of("n0"), List.of()),
             new Terms.Promise(ofTheOthers, List.of("n1", "n2"), List.of()));
-    return new ReviseTerms(
-        new Terms(version, "0", Terms.DISKS, copies, List.of(), List.of(), List.of(), List.of()));
+    return new ReviseTerms(new Terms(version, "0", Terms.DISKS, copies, List.of(), List.of()));
   }
 }

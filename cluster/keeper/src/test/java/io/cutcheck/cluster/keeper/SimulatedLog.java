@@ -56,6 +56,8 @@ final class SimulatedLog {
   final List<String> nodes = new ArrayList<>();
   final Map<String, Integer> levels = new HashMap<>();
   final Map<String, Optional<MemoryBucket>> otherStores = new HashMap<>();
+  final Map<String, String> machines = new HashMap<>();
+  final Map<String, String> zones = new HashMap<>();
   final Set<String> withoutBucket = new HashSet<>();
   final Map<String, Duration> bucketDelays = new HashMap<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
@@ -151,7 +153,15 @@ final class SimulatedLog {
     boolean runsZooKeeper = !bySeats && keepers().contains(id);
     SimulatedNode node =
         cluster.start(
-            new Member(id, 0, URI.create("http://" + id), "", runsZooKeeper, "", "", level));
+            new Member(
+                id,
+                0,
+                URI.create("http://" + id),
+                zones.getOrDefault(id, ""),
+                runsZooKeeper,
+                machines.getOrDefault(id, ""),
+                "",
+                level));
     Disk disk = disks.get(id);
     Path folder = disk.folder().resolve("archive");
     Optional<MemoryBucket> store =
@@ -222,7 +232,7 @@ final class SimulatedLog {
             new Class<?>[] {LogArchive.class},
             (_, method, arguments) -> {
               if (lags && "confirm".equals(method.getName()) && cluster.random().nextInt(4) > 0) {
-                return null;
+                return Optional.empty();
               }
               try {
                 return method.invoke(archive, arguments);

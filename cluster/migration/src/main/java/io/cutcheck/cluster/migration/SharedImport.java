@@ -17,11 +17,7 @@ import java.util.stream.Stream;
 /** Writes the rows that belong to no run, batch or suite's text. */
 record SharedImport(OldCatalog catalog) {
   /** What 2.1 recorded of the nodes' promises. */
-  private record OldTerms(
-      List<Terms.Promise> copies,
-      List<Terms.Promise> retentionMillis,
-      List<Terms.Machine> machines,
-      List<Terms.Machine> kernels) {}
+  private record OldTerms(List<Terms.Promise> copies, List<Terms.Promise> retentionMillis) {}
 
   /** The old clock goes on, so that runs keep their ages. */
   void addCluster(Transaction tx, String id) {
@@ -31,11 +27,7 @@ record SharedImport(OldCatalog catalog) {
     ClusterState.advanceClock(tx, catalog.clock());
     Terms terms = Terms.NONE.withStore(id, catalog.location());
     tree.read("/terms", OldTerms.class)
-        .map(
-            old ->
-                terms
-                    .withPromises(old.copies, old.retentionMillis, old.retentionMillis)
-                    .withMachines(old.machines, old.kernels))
+        .map(old -> terms.withPromises(old.copies, old.retentionMillis, old.retentionMillis))
         .orElse(terms)
         .write(tx);
     tree.read("/draining", String[].class)

@@ -6,7 +6,6 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.services.NodeServices;
-import io.cutcheck.cluster.store.AcknowledgingCatalog;
 import io.cutcheck.cluster.store.RunStore;
 import java.net.URI;
 
@@ -24,21 +23,20 @@ public record WorkRoutes(
   public void addTo(Routes routes, Clock clock) {
     JobServices jobs = services.jobs();
     var lookup = new ResourceLookup(catalog, jobs.suites(), settings.maxBudget());
-    var durable = new AcknowledgingCatalog(catalog, store);
     long space = settings.querySpaceBytes();
-    new SuiteRoutes(durable, lookup, Math.max(LEAST_SUITE_BYTES, space)).addTo(routes);
+    new SuiteRoutes(catalog, lookup, Math.max(LEAST_SUITE_BYTES, space)).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
-    new RunRoutes(durable, lookup, store).addTo(routes);
+    new RunRoutes(catalog, lookup, store).addTo(routes);
     new UploadRoutes(
             lookup, store, sources, services.intake(), jobs.stages(), settings.limits().logBytes())
         .addTo(routes);
     new BulkUploadRoutes(lookup, store.scratch(), services.intake(), settings.limits())
         .addTo(routes);
-    new CheckRoutes(durable, lookup, services.reports(), space).addTo(routes);
+    new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);
-    new BatchOrderRoutes(durable, lookup, clock).addTo(routes);
+    new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);
     new SearchRoutes(jobs.searches()).addTo(routes);
-    GateRoutes.addTo(routes, durable, jobs.suites(), clock, self);
+    GateRoutes.addTo(routes, catalog, jobs.suites(), clock, self);
   }
 }

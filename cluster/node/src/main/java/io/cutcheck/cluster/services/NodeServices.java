@@ -15,7 +15,6 @@ import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.search.SearchSettings;
-import io.cutcheck.cluster.store.AcknowledgingCatalog;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.LargerNodes;
 import io.cutcheck.cluster.upload.PackPipeline;
@@ -56,7 +55,7 @@ public record NodeServices(
         new UploadPipeline(
             validator,
             new UploadCompressor(store.scratch(), scheduler),
-            new UploadRecorder(new AcknowledgingCatalog(catalog, store), peers, store, clock),
+            new UploadRecorder(catalog, peers, store, clock),
             jobs.dispatcher(),
             jobs.stages());
     var admission =

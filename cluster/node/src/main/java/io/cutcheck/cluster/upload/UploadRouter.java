@@ -9,7 +9,6 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
-import io.cutcheck.cluster.store.AcknowledgingCatalog;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
@@ -60,7 +59,7 @@ public final class UploadRouter {
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.refusals = new BatchRefusals(new AcknowledgingCatalog(catalog, store), tasks.clock());
+    this.refusals = new BatchRefusals(catalog, tasks.clock());
     this.peers = peers;
     this.store = store;
     this.admission = admission;

@@ -1,5 +1,9 @@
 package io.cutcheck.cluster.peer;
 
+import static io.cutcheck.cluster.common.FailureDomains.count;
+import static io.cutcheck.cluster.common.FailureDomains.zones;
+
+import io.cutcheck.cluster.common.Placed;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -7,16 +11,11 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * How far apart some copies lie, compared with what a set of nodes offers. A node without a zone
- * has its machine for one.
+ * Chooses among the members where copies go, so that they lie as far apart as can be. Whether they
+ * lie far enough apart to be acknowledged is for the catalog's {@code Layout} to say.
  */
 public final class Spread {
   private Spread() {}
-
-  /** Whether the copies are on two machines and in two zones, as far as these nodes have two. */
-  public static boolean survivesOneLoss(List<Member> copies, List<Member> nodes) {
-    return !fallsShort(copies, nodes, 2);
-  }
 
   /** Whether the nodes have further machines or zones, up to so many, than the copies use. */
   public static boolean fallsShort(List<Member> copies, List<Member> nodes, int wanted) {
@@ -25,14 +24,14 @@ public final class Spread {
 
   /** The same, for a caller that can tell their machines apart already. */
   public static boolean fallsShort(
-      List<Member> copies, List<Member> nodes, int wanted, Function<Member, String> machine) {
+      List<Member> copies, List<Member> nodes, int wanted, Function<Placed, String> machine) {
     return count(copies, machine, wanted) < count(nodes, machine, wanted)
-        || count(copies, zone(machine), wanted) < count(nodes, zone(machine), wanted);
+        || count(copies, zones(machine), wanted) < count(nodes, zones(machine), wanted);
   }
 
   /** Whether one disk, or one of several machines, would take all the copies with it. */
   public static boolean isLastCopy(List<Member> copies, List<Member> nodes) {
-    Function<Member, String> machine = Machines.of(copies, nodes);
+    Function<Placed, String> machine = Machines.of(copies, nodes);
     return copies.size() <= 1 || count(copies, machine, 2) < count(nodes, machine, 2);
   }
 
@@ -42,8 +41,8 @@ public final class Spread {
   }
 
   public static Member farthest(
-      List<Member> chosen, List<Member> nodes, Function<Member, String> machine) {
-    Function<Member, String> zone = zone(machine);
+      List<Member> chosen, List<Member> nodes, Function<Placed, String> machine) {
+    Function<Placed, String> zone = zones(machine);
     List<String> machines = chosen.stream().map(machine).toList();
     List<String> zones = chosen.stream().map(zone).toList();
     boolean oneMachine = Set.copyOf(machines).size() == 1;
@@ -65,7 +64,7 @@ public final class Spread {
   /** The copy that the node should take over, if they would lie farther apart then. */
   public static Optional<Member> displacedBy(Member node, List<Member> copies, int wanted) {
     Member displaced = null;
-    Function<Member, String> machine = Machines.of(copies, List.of(node));
+    Function<Placed, String> machine = Machines.of(copies, List.of(node));
     long widest = width(copies, machine, wanted);
     // The first replica has the run's jobs, so it is the last to go.
     for (Member copy : copies.reversed()) {
@@ -83,16 +82,8 @@ public final class Spread {
   }
 
   /** Ranks in the same order as {@link #farthest}. */
-  private static long width(List<Member> copies, Function<Member, String> machine, int wanted) {
+  private static long width(List<Member> copies, Function<Placed, String> machine, int wanted) {
     long machines = count(copies, machine, wanted);
-    return (Math.min(2, machines) << 40) + (count(copies, zone(machine), wanted) << 20) + machines;
-  }
-
-  private static long count(List<Member> nodes, Function<Member, String> place, int most) {
-    return nodes.stream().map(place).distinct().limit(most).count();
-  }
-
-  private static Function<Member, String> zone(Function<Member, String> machine) {
-    return node -> node.zone().isEmpty() ? "machine " + machine.apply(node) : "zone " + node.zone();
+    return (Math.min(2, machines) << 40) + (count(copies, zones(machine), wanted) << 20) + machines;
   }
 }

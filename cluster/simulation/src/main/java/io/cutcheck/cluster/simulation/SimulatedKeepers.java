@@ -44,7 +44,10 @@ public final class SimulatedKeepers {
                 node.zone(),
                 true,
                 node.formatLevel(),
-                true);
+                true,
+                false,
+                node.machine(),
+                node.address());
         if (!row.equals(absent.remove(node.id()))) {
           catalog.execute(new Join(row));
         }

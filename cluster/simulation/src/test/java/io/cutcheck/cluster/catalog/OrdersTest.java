@@ -113,6 +113,7 @@ class OrdersTest {
             "audit",
             "cluster",
             "history",
+            "layout",
             "node",
             "removal",
             "lost-survey",

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.store;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.cluster.CountAbsent;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.cluster.Layout;
 import io.cutcheck.cluster.catalog.cluster.NodePromises;
 import io.cutcheck.cluster.catalog.cluster.NodePromises.Flag;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
@@ -46,6 +47,8 @@ final class ClusterTerms {
   /** What one node's flags say. */
   record Flags(int copies, long retentionMillis, long passedRetentionMillis) {}
 
+  private record Span(Layout layout, List<Member> workers, boolean holds) {}
+
   private final Catalog catalog;
   private final Peers peers;
   private final ViewReader views;
@@ -53,6 +56,7 @@ final class ClusterTerms {
   private final Flags own;
   private final Map<Member, Flags> answers = new ConcurrentHashMap<>();
   private final Semaphore changes = new Semaphore(0);
+  private volatile Span span = new Span(Layout.NONE, List.of(), true);
   private volatile String promisedTo;
   private volatile String declaredTo;
   private volatile Terms draft = Terms.NONE;
@@ -103,6 +107,24 @@ final class ClusterTerms {
         .orElse("");
   }
 
+  /** Whether the workers can hold copies that lie far enough apart. */
+  boolean isSpanned(StoreView view) {
+    List<Member> workers = peers.workers();
+    Span known = span;
+    if (known.workers() != workers || !known.layout().equals(view.layout())) {
+      span = known = new Span(view.layout(), workers, view.layout().isSpannedBy(workers));
+    }
+    return known.holds() || majority() == 1;
+  }
+
+  /** Fails, and names the nodes that are missed, unless they can. */
+  void requireSpan(StoreView view) throws IOException {
+    // The others may just have been drained.
+    if (!isSpanned(view) && !isSpanned(views.current(null))) {
+      throw new Unavailable(catalog.readRecent(new Layout.Shortfall()));
+    }
+  }
+
   PeerEndpoint endpoint() {
     return PeerEndpoint.get(PATH, _ -> own);
   }
@@ -141,12 +163,12 @@ final class ClusterTerms {
       record(views.recent(null).terms());
       report();
     } else {
-      draft = withMachines(draft); // At once, since a member may leave while it is asked.
+
       askAsNeeded(draft);
       draft = withMembers(draft);
     }
-    boolean settled = founded && !awaitsAnotherKernel(views.terms());
-    tasks.clock().<Boolean>await(settled ? LOOK_AGAIN : LOOK_AGAIN_SOON, changes::tryAcquire);
+
+    tasks.clock().<Boolean>await(founded ? LOOK_AGAIN : LOOK_AGAIN_SOON, changes::tryAcquire);
     peers.stagger();
   }
 
@@ -173,7 +195,7 @@ final class ClusterTerms {
 
   private Terms revised(Terms recorded) {
     if (!recorded.storeId().isEmpty()) {
-      return withMachines(withFlags(recorded, peers.self().id(), own));
+      return withFlags(recorded, peers.self().id(), own);
     }
     String id = "%016x".formatted(tasks.random().nextLong());
     return withMembers(recorded.version() == 0 ? draft : recorded).withStore(id, views.location());
@@ -184,13 +206,7 @@ final class ClusterTerms {
     for (Member node : peers.all()) {
       terms = answers.get(node) instanceof Flags its ? withFlags(terms, node.id(), its) : terms;
     }
-    return withMachines(terms);
-  }
-
-  private Terms withMachines(Terms terms) {
-    return terms.withMachines(
-        KnownMachines.revisedHosts(terms.machines(), peers),
-        KnownMachines.revisedKernels(terms.kernels(), peers, answers.keySet()));
+    return terms;
   }
 
   private Terms withFlags(Terms terms, String node, Flags flags) {
@@ -231,18 +247,10 @@ final class ClusterTerms {
     }
   }
 
-  private boolean awaitsAnotherKernel(Terms terms) {
-    return terms.kernels().isEmpty() && KnownMachines.onOtherKernels(peers).findAny().isPresent();
-  }
-
   private void askAsNeeded(Terms recorded) throws Unavailable {
     answers.keySet().removeIf(node -> peers.find(node.id()).filter(node::equals).isEmpty());
     Stream<Member> asked =
-        recorded.storeId().isEmpty()
-            ? peers.all().stream().limit(MOST_ASKED)
-            : awaitsAnotherKernel(recorded)
-                ? KnownMachines.onOtherKernels(peers).limit(USUAL_COPIES)
-                : Stream.empty();
+        recorded.storeId().isEmpty() ? peers.all().stream().limit(MOST_ASKED) : Stream.empty();
     SideBySide.forEach(
         tasks,
         MOST_ASKED,

@@ -63,7 +63,7 @@ public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
     StoreView view = catalog.read(new StoreView.Read(0, null));
     var known = new HashSet<>(catalog.readRecent(new ReadKnown(nodes)));
     known.addAll(view.drain().nodes());
-    known.addAll(KnownMachines.awaited(view.terms(), peers.workers()));
+
     known.addAll(catalog.readRecent(new FilePage.ReadHolders()));
     List<Member> members = peers.all();
     List<String> ids = members.stream().map(Member::id).toList();
@@ -81,6 +81,17 @@ public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
                 + " node",
             false);
       }
+    }
+    // A keeper's machine is the cluster's for as long as its server is.
+    if (copies > 1
+        && Terms.DISKS.equals(view.terms().location())
+        && !view.layout().isSpannedBy(members)
+        && keepersAmong(down) instanceof List<String> keepers
+        && !keepers.isEmpty()) {
+      throw new Refused(
+          "only one machine or zone is left, and %s ran a ZooKeeper server in another. Start that again, or first replace it, with --replace-keeper on another node"
+              .formatted(String.join(", ", keepers)),
+          false);
     }
     int mustStay = Math.max(1, copies);
     if (!catalog.execute(new StartDrain(call, nodes, down, ids, mustStay))) {

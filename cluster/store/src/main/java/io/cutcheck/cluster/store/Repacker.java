@@ -4,8 +4,6 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -15,7 +13,6 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,8 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,23 +61,6 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     }
   }
 
-  /** Whether the nodes that take runs, present or not, are in several zones. */
-  public record HasZones() implements Query<Boolean> {
-    @Override
-    public Boolean read(Rows rows) {
-      Set<String> drained = Set.copyOf(DrainList.read(rows).nodes());
-      return NodeRow.TABLE
-              .values(rows)
-              .filter(
-                  node -> node.works() && !node.zone().isEmpty() && !drained.contains(node.id()))
-              .map(NodeRow::zone)
-              .distinct()
-              .limit(2)
-              .count()
-          > 1;
-    }
-  }
-
   void start() {
     tasks.repeat("repacking", LOOK_EVERY, this::repackAll);
   }
@@ -91,7 +69,8 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     tasks.clock().sleep(PAUSE_A_NODE.multipliedBy(peers.all().size()));
     for (String after = null; peers.isWorker(); ) {
       List<Sparse> page = catalog.readRecent(new ReadSparse(after));
-      attemptAll(page.stream().filter(this::isOwnTurn).map(Sparse::file).toList());
+      List<FileRow> own = page.stream().filter(this::isOwnTurn).map(Sparse::file).toList();
+      SideBySide.forEach(tasks, AT_ONCE, own, this::attempt);
       if (page.size() < PAGE) {
         return;
       }
@@ -104,24 +83,10 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     return place >= 0 && pack.millis() >= PATIENCE.toMillis() * (1 + place);
   }
 
-  /** A zone that is down still has the old pack, and would get no copy of the new one. */
-  private void attemptAll(List<FileRow> packs) throws Unavailable {
-    boolean needsZones =
-        !packs.isEmpty() && store.copies() > 1 && catalog.readRecent(new HasZones());
-    Predicate<List<Member>> suffice = nodes -> !needsZones || Member.differ(nodes, Member::zone);
-    if (suffice.test(peers.workers())) {
-      SideBySide.forEach(
-          tasks,
-          AT_ONCE,
-          packs,
-          old -> attempt(old, file -> suffice.test(peers.live(file.replicas()))));
-    }
-  }
-
   /** One that can't be read now must not keep the others. */
-  private void attempt(FileRow old, Predicate<StoredFile> isSafe) throws InterruptedException {
+  private void attempt(FileRow old) throws InterruptedException {
     try {
-      repack(old, isSafe);
+      repack(old);
     } catch (IOException e) {
       LOG.debug("can't repack {} now", old.name(), e);
     }
@@ -134,15 +99,14 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
   boolean salvage(FileRow file) throws IOException, InterruptedException {
     if (StoredFile.folderOf(file.name()).startsWith(StoredFile.PACK)
         && file.blob().bytes() <= Pack.MOST_BYTES) {
-      repack(file, _ -> true);
+      repack(file);
       return catalog.readRecent(new Repack.UsedSlices(file.name())).isEmpty();
     }
     return false;
   }
 
   /** A part that is nowhere to be found stays behind. */
-  private void repack(FileRow old, Predicate<StoredFile> isSafe)
-      throws IOException, InterruptedException {
+  private void repack(FileRow old) throws IOException, InterruptedException {
     List<FileSlice> used =
         catalog.readRecent(new Repack.UsedSlices(old.name())).stream()
             .filter(slice -> !Slices.isWhole(slice))
@@ -168,7 +132,7 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
         pack.add(parts.get(blob), blob);
         names.add(String.join(" ", runs.getOrDefault(blob.hash(), List.of())));
       }
-      succeed(catalog, store, old.name(), pack, runs.isEmpty() ? List.of() : names, isSafe);
+      succeed(catalog, store, old.name(), pack, runs.isEmpty() ? List.of() : names);
     }
   }
 
@@ -185,25 +149,16 @@ public record Repacker(Catalog catalog, RunStore store, Peers peers, BackgroundT
     var pack = new Pack();
     pack.add(uploaded.content(), uploaded.blob());
     return Optional.of(
-        succeed(catalog, store, run.logs().file(), pack, List.of(run.name()), _ -> true)
-            .getFirst());
+        succeed(catalog, store, run.logs().file(), pack, List.of(run.name())).getFirst());
   }
 
   /** The new pack lies in the old one's folder, where a restored catalog looks for it. */
   private static List<FileSlice> succeed(
-      Catalog catalog,
-      RunStore store,
-      String old,
-      Pack pack,
-      List<String> runs,
-      Predicate<StoredFile> isSafe)
+      Catalog catalog, RunStore store, String old, Pack pack, List<String> runs)
       throws IOException, InterruptedException {
     try (HashedFile spool = store.scratch().write(out -> pack.writeWithNames(runs, out))) {
       StoredFile file = store.storeSuccessor(new RunStore.NewFile(StoredFile.folderOf(old), spool));
       try {
-        if (!isSafe.test(file)) {
-          throw new Unavailable("a zone has gone down meanwhile");
-        }
         catalog.execute(new Repack(old, file, pack.slices(file)));
         return pack.slices(file);
       } catch (Unavailable e) {

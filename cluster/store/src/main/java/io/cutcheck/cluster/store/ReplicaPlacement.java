@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Placed;
 import io.cutcheck.cluster.peer.Machines;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -31,7 +32,7 @@ final class ReplicaPlacement {
       List<Member> chosen,
       List<Member> ranked,
       Set<String> spared,
-      Function<Member, String> machine) {
+      Function<Placed, String> machine) {
     Set<String> ids =
         chosen.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
     var rest = new ArrayList<>(ranked.stream().filter(member -> ids.add(member.id())).toList());

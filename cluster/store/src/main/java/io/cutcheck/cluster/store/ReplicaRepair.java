@@ -143,6 +143,9 @@ record ReplicaRepair(
           probe.fill(replica, request());
         }
       }
+      if (!terms.isSpanned(view)) {
+        return State.AWAITING_NODES; // No move could be recorded.
+      }
       List<Member> staying = probe.sound().stream().filter(it -> !view.drains(it.id())).toList();
       List<String> doubtful =
           row.replicas().stream()
@@ -199,7 +202,7 @@ record ReplicaRepair(
       int majority = terms.majority();
       boolean safe =
           probe.sound().size() >= majority
-              && (majority == 1 || Spread.survivesOneLoss(probe.sound(), peers.workers()));
+              && (majority == 1 || view.layout().isSpannedBy(probe.sound()));
       return probe.spared().contains(node)
           || safe && !view.drains(node) && peers.leftWithin(node, grace);
     }

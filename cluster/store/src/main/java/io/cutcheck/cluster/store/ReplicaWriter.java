@@ -79,10 +79,7 @@ final class ReplicaWriter {
     if (view.drains(peers.self().id())) {
       throw new Unavailable("this node is draining");
     }
-    if (terms.majority() > 1) {
-      KnownMachines.requireTwo(
-          "a run", view.terms(), staying(view, peers.workers()), view.drain().nodes());
-    }
+    terms.requireSpan(view);
     var first = new ArrayList<>(List.of(peers.self()));
     hasBytes
         .flatMap(peers::find)
@@ -95,9 +92,7 @@ final class ReplicaWriter {
   StoredFile save(String run, FileSlice logs, HashedFile file)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(logs.file());
-    if (terms.majority() > 1) {
-      KnownMachines.requireTwo("a verdict", view.terms(), peers.all(), view.drain().nodes());
-    }
+    terms.requireSpan(view);
     FileRow row = view.file();
     List<Member> near =
         peers.live(row == null ? List.of() : row.replicas()).stream()
@@ -148,15 +143,15 @@ final class ReplicaWriter {
         CrashPoint.UPLOAD_KEPT.reach();
       }
       List<String> replicas;
-      List<Member> cluster = staying(view, peers.workers());
+
       try {
-        replicas = replicator.gather(request, nodes, cluster, true, unneeded);
+        replicas = replicator.gather(request, nodes, view.layout()::isSpannedBy, true, unneeded);
       } catch (Unavailable e) {
-        if (isTrace || first.isEmpty() || Spread.survivesOneLoss(first, cluster)) {
+        if (isTrace || first.isEmpty() || view.layout().isSpannedBy(first)) {
           throw e;
         }
         // No other machine takes the run now. Its reports are no less safe there than its logs.
-        replicas = replicator.gather(request, first, first, true, unneeded);
+        replicas = replicator.gather(request, first, _ -> true, true, unneeded);
       }
       replicas.forEach(unneeded::remove);
       List<String> ownFirst =

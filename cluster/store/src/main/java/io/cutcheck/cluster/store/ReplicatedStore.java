@@ -148,15 +148,6 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public void requireTwoMachines() throws Unavailable {
-    if (terms.majority() > 1 && !KnownMachines.awaited(views.terms(), peers.all()).isEmpty()) {
-      // They may just have been drained.
-      StoreView view = catalog.read(new StoreView.Read(0, null));
-      KnownMachines.requireTwo("a change", view.terms(), peers.all(), view.drain().nodes());
-    }
-  }
-
-  @Override
   public StoredFile save(String run, FileSlice logs, byte[] bytes)
       throws IOException, InterruptedException {
     try (HashedFile spool = scratch.spool(new ByteArrayInputStream(bytes), bytes.length)) {
@@ -204,7 +195,7 @@ final class ReplicatedStore implements RunStore {
     sources.add(peers.self().id());
     var request = Hold.of(file, row.blob(), view.stamp(), sources, Hold.Mode.WRITE);
     replicator.gather(
-        request, peers.live(row.replicas()), peers.workers(), false, new ArrayList<>());
+        request, peers.live(row.replicas()), view.layout()::isSpannedBy, false, new ArrayList<>());
   }
 
   @Override

@@ -17,9 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Gets a file onto a majority of its replicas, which must span two machines and two zones wherever
- * the cluster has two. It returns as soon as the majority has confirmed; the last copy finishes in
- * the background, or else is left to repair.
+ * Gets a file onto a majority of its replicas, which must span the cluster's {@code Layout}. It
+ * returns as soon as the majority has confirmed; the last copy finishes in the background, or else
+ * is left to repair.
  */
 record Replicator(
     Peers peers, Holders holders, RepairQueue repairs, ClusterTerms terms, BackgroundTasks tasks) {
@@ -36,7 +36,7 @@ record Replicator(
   /**
    * Asks the first nodes, and one more for each that fails or dawdles.
    *
-   * @param cluster the nodes by whose machines and zones the majority is judged
+   * @param areApart whether a majority on those nodes counts
    * @param justKept whether this node has just written the file and read it back
    * @param touched takes every node that is asked, also if this fails
    * @return the replicas, those that have confirmed first
@@ -44,14 +44,14 @@ record Replicator(
   List<String> gather(
       Hold request,
       List<Member> nodes,
-      List<Member> cluster,
+      Predicate<List<Member>> areApart,
       boolean justKept,
       Collection<String> touched)
       throws IOException, InterruptedException {
     int wanted = terms.copies();
     int majority = wanted / 2 + 1;
     Predicate<List<Member>> suffice =
-        some -> some.size() >= majority && (majority == 1 || Spread.survivesOneLoss(some, cluster));
+        some -> some.size() >= majority && (majority == 1 || areApart.test(some));
     var spares = new ArrayList<>(nodes);
     var answers = new LinkedBlockingQueue<Answer>();
     var confirmed = new ArrayList<Member>();
@@ -66,9 +66,7 @@ record Replicator(
         boolean forSpread = !slow && asked.size() >= wanted;
         Member node =
             Spread.farthest(slow ? confirmed : asked, forSpread ? spares : trusted(spares));
-        if (forSpread
-            && !Spread.fallsShort(
-                asked, Stream.concat(asked.stream(), Stream.of(node)).toList(), 2)) {
+        if (forSpread && !suffice.test(Stream.concat(asked.stream(), spares.stream()).toList())) {
           break;
         }
         slow = false;

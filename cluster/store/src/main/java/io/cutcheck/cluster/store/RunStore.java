@@ -6,7 +6,6 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
-import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
@@ -59,9 +58,6 @@ public interface RunStore {
 
   /** Fails if too few nodes are there to store a run, so that none need be read in vain. */
   default void requireReplicas() throws IOException {}
-
-  /** Fails while what is written would be on one machine, though the cluster has another. */
-  default void requireTwoMachines() throws Unavailable {}
 
   /** A scratch file, and the run or pack in whose folder it is to lie. */
   record NewFile(String folder, HashedFile content) {}

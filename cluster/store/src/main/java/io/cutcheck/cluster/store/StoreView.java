@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
+import io.cutcheck.cluster.catalog.cluster.Layout;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -25,6 +26,7 @@ import java.util.Objects;
 public record StoreView(
     Terms terms,
     DrainList drain,
+    Layout layout,
     long stamp,
     FileRow file,
     FileRow source,
@@ -45,6 +47,7 @@ public record StoreView(
       return new StoreView(
           Terms.read(rows),
           DrainList.read(rows),
+          Layout.read(rows),
           Math.max(known, ClusterState.fence(rows)),
           file == null ? null : FileTable.FILES.get(rows, file).orElse(null),
           file == null ? null : source(rows),

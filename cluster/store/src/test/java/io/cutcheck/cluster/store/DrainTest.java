@@ -187,6 +187,41 @@ class DrainTest {
         });
   }
 
+  @Test
+  void aKeepersMachineIsNotGivenUpByTheOnlyOneLeft() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        0,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          for (String id : List.of("a0", "a1", "a2")) {
+            stores.start(id, "", "a", new StoreSettings(3, FORTNIGHT, Duration.ofSeconds(10), 0));
+          }
+          stores.awaitReady();
+          stores
+              .catalog()
+              .execute(
+                  new Join(
+                      new NodeRow(
+                          "k", 1, URI.create("http://b"), "", true, 1, true, true, "", "")));
+          stores.catalog().execute(new Leave("k", 1));
+          SimulatedNode node = cluster.node("a0");
+          var unreplaced = new Drains(node.catalog(), node.peers(), () -> 1);
+
+          assertThatThrownBy(
+                  () ->
+                      node.call(
+                          () -> {
+                            unreplaced.start(Call.at(node.catalog().barrier()), List.of("k"), 3);
+                            return null;
+                          }))
+              .hasStackTraceContaining("--replace-keeper");
+          stores.drain("k");
+          stores.upload("run").assertReadable();
+        });
+  }
+
   private static boolean mayGo(SimulatedNode asked) throws Exception {
     return status(asked, 0).mayGo();
   }
@@ -206,7 +241,8 @@ class DrainTest {
         3,
         FORTNIGHT,
         (cluster, stores) -> {
-          var row = new NodeRow("k", 1, URI.create("http://k"), "", true, 1, true, wasKeeper);
+          var row =
+              new NodeRow("k", 1, URI.create("http://k"), "", true, 1, true, wasKeeper, "", "");
           stores.catalog().execute(new Join(row));
           stores.catalog().execute(new Leave("k", 1));
           stores.drain("k");

@@ -195,7 +195,19 @@ final class SimulatedStores implements AutoCloseable {
     node.serve(store.endpoints());
     Member self = node.peers().self();
     catalog()
-        .execute(new Join(new NodeRow(id, self.incarnation(), self.url(), zone, true, 0, true)));
+        .execute(
+            new Join(
+                new NodeRow(
+                    id,
+                    self.incarnation(),
+                    self.url(),
+                    zone,
+                    true,
+                    0,
+                    true,
+                    false,
+                    self.machine(),
+                    self.address())));
     return node;
   }
 

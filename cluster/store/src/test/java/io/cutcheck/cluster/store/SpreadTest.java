@@ -2,13 +2,10 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.CancelDrain;
 import io.cutcheck.cluster.catalog.cluster.Leave;
-import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -17,8 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,8 +142,8 @@ class SpreadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"MACHINE", "KERNEL", "HOST"})
-  void nothingIsAcknowledgedOnOneMachineWhileTheOthersAreAway(Place place) {
+  @EnumSource
+  void nothingIsAcknowledgedInOnePlaceWhileTheOthersAreAway(Place place) {
     play(
         place,
         (cluster, stores) -> {
@@ -189,7 +184,7 @@ class SpreadTest {
   }
 
   @Test
-  void aZoneThatIsLeftAloneTakesRunsOnTwoOfItsMachinesAndNotOnOne() {
+  void aZoneThatIsLeftAloneTakesRunsOnlyOnceTheOthersAreDrainedAndThenOnTwoMachines() {
     play(
         Place.ZONE,
         (cluster, stores) -> {
@@ -202,6 +197,8 @@ class SpreadTest {
             cluster.node(id).kill();
           }
           cluster.clock().sleep(Duration.ofSeconds(60));
+          assertThat(isAcknowledged(cluster, stores, "early")).isFalse();
+          stores.drain("b0", "b1", "c0", "c1");
           var run = new RunClient(cluster, stores, "first");
           assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
           assertThat(holders(cluster, stores, run, 1)).contains("a2");
@@ -234,48 +231,10 @@ class SpreadTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"MACHINE", "KERNEL", "HOST"})
-  void noPinIsAcknowledgedOnOneMachineUntilTheOthersAreDrained(Place place) {
+  @EnumSource
+  void noVerdictIsRecordedInOnePlaceUntilTheOthersAreDrained(Place place) {
     play(
         place,
-        (cluster, stores) -> {
-          RunClient run = stores.upload("run");
-          SimulatedNode node = cluster.node("a0");
-          var catalog = new AcknowledgingCatalog(stores.catalogOf(node), stores.of(node));
-          String[] others = {"b0", "b1", "c0", "c1"};
-          for (String id : others) {
-            cluster.node(id).kill();
-          }
-          stores.intercept(
-              new InterceptedCatalog.Interceptor() {
-                @Override
-                public Command<?> before(Command<?> command) throws InterruptedException {
-                  while (command instanceof Pin && node.peers().all().size() > 3) {
-                    stores.sleep(1);
-                  }
-                  return command;
-                }
-              });
-          Callable<Boolean> toggle =
-              () ->
-                  catalog.execute(
-                      new Pin(
-                          Call.at(catalog.barrier()), "run", !run.row().orElseThrow().isPinned()));
-
-          assertThatThrownBy(() -> node.call(toggle)).hasMessageContaining("two machines");
-          assertThat(run.row().orElseThrow().isPinned()).as("they left meanwhile").isTrue();
-          assertThatThrownBy(() -> node.call(toggle)).hasMessageContaining("two machines");
-          assertThat(run.row().orElseThrow().isPinned()).as("they had left").isTrue();
-
-          stores.drain(others);
-          assertThat(node.call(toggle)).isTrue();
-        });
-  }
-
-  @Test
-  void noVerdictIsRecordedOnOneMachineUntilTheOthersAreDrained() {
-    play(
-        Place.MACHINE,
         (cluster, stores) -> {
           RunClient run = stores.upload("run");
           SimulatedNode node = cluster.node("a0");
@@ -294,46 +253,45 @@ class SpreadTest {
         });
   }
 
-  @Test
-  void aRunThatOneZoneHasTakenAloneOutlivesThatZoneOnceAnotherHasBeenBack() {
+  @ParameterizedTest
+  @EnumSource
+  void uploadsGoOnWithoutAnyOnePlaceOfThreeAndOutliveASecond(Place place) {
     play(
-        Place.ZONE,
+        place,
         (cluster, stores) -> {
-          for (String id : List.of("b0", "b1", "c0", "c1")) {
-            cluster.node(id).kill();
-          }
-          stores.sleep(20);
-          RunClient run = stores.upload("run");
-          assertThat(places(run.logsFile().replicas())).containsExactly('a');
-
-          start(stores, Place.ZONE, "b0", FLAGS);
-          stores.sleep(10);
+          cluster.node("b0").kill();
+          cluster.node("b1").kill();
+          var run = new RunClient(cluster, stores, "run");
+          assertThat(run.tryUpload(cluster.node("a0"))).isTrue();
+          stores.sleep(60);
+          assertThat(isAcknowledged(cluster, stores, "later")).isTrue();
           for (String id : List.of("a0", "a1", "a2")) {
             cluster.node(id).kill();
           }
-
           run.assertReadable();
         });
   }
 
-  @Test
-  void aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft() {
-    var stayed = new AtomicBoolean();
+  @ParameterizedTest
+  @EnumSource
+  void aPlaceThatIsLeftAloneMovesNoCopyAwayFromTheOthers(Place place) {
     play(
-        Place.ZONE,
+        place,
         (cluster, stores) -> {
-          List<RunClient> runs = RunClient.uploadPack(cluster, stores, "r", 3, file -> file);
-          String pack = runs.getLast().logsFile().name();
+          upload(cluster, stores);
           stores.sleep(2);
+          var before = stores.files();
           for (String id : List.of("b0", "b1", "c0", "c1")) {
             cluster.node(id).kill();
           }
-          runs.getFirst().delete();
           stores.sleep(90);
-          stayed.compareAndSet(false, pack.equals(runs.getLast().logsFile().name()));
+          assertThat(stores.files()).isEqualTo(before);
+          assertThat(stores.lacking()).hasSize(10);
+
+          stores.drain("b0", "b1", "c0", "c1");
+          stores.sleep(90);
+          stores.assertTidy(3);
         });
-    // Expected to fail: journal/bugs/repack-leaves-old-runs-in-one-zone.md.
-    assumeThat(stayed.get()).isFalse();
   }
 
   @Test
@@ -365,7 +323,7 @@ class SpreadTest {
         cluster -> {
           try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
             for (String id : List.of("a2", "a1", "a0")) {
-              stores.start(id, "", "boot/old-name", FLAGS);
+              stores.start(id, "", "boot/" + id, FLAGS);
               stores.awaitReady();
             }
             for (SimulatedNode node : cluster.nodes()) {
@@ -373,10 +331,33 @@ class SpreadTest {
             }
             cluster.clock().sleep(Duration.ofSeconds(60));
             for (String id : List.of("a0", "a1")) {
-              stores.start(id, "", "reboot/new-name", FLAGS);
+              stores.start(id, "", "reboot/" + id, FLAGS);
             }
             stores.awaitReady();
             assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void oneWithANewKernelAndANewNameIsAnotherMachine() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
+            for (String id : List.of("a3", "a2", "a1", "a0")) {
+              stores.start(id, "", "boot/old-name", FLAGS);
+              stores.awaitReady();
+            }
+            cluster.node("a3").kill();
+            for (String id : List.of("a0", "a1", "a2")) {
+              stores.start(id, "", "reboot/new-name", FLAGS);
+            }
+            stores.awaitReady();
+            stores.sleep(60);
+            assertThat(isAcknowledged(cluster, stores, "first")).isFalse();
+            stores.drain("a3");
+            assertThat(isAcknowledged(cluster, stores, "second")).isTrue();
           }
         });
   }
@@ -387,8 +368,10 @@ class SpreadTest {
         3,
         cluster -> {
           try (var stores = new SimulatedStores(cluster, Medium.DISKS, 0, FLAGS.retention())) {
-            stores.start("a2", "", "boot/a2", FLAGS);
-            stores.awaitReady();
+            for (String id : List.of("a2", "a1", "a0")) {
+              stores.start(id, "", "boot/" + id, FLAGS);
+              stores.awaitReady();
+            }
             cluster.node("a2").kill();
             for (String id : List.of("a0", "a1")) {
               stores.start(id, "", "reboot/" + id, FLAGS);

@@ -26,11 +26,7 @@ public record CancelDrain(Call call, List<String> nodes) implements Command<Void
         NodeRow.TABLE.get(tx, node).ifPresent(row -> NodeRow.TABLE.put(tx, row.retired(), node));
       }
     }
-    Terms terms = Terms.read(tx);
-    Terms fewer = terms.withoutMachinesOf(before.nodes());
-    if (!fewer.equals(terms)) {
-      fewer.write(tx);
-    }
+    Layout.derive(tx);
     return null;
   }
 

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.catalog.cluster;
 
-import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Introduction;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -22,7 +22,7 @@ public record NodeLimits(
    * Replaces what was known of a node. Where names keep changing, the absent nodes that it can
    * stand in for make way.
    */
-  public record Announce(String node, NodeLimits limits) implements Command<Void> {
+  public record Announce(String node, NodeLimits limits) implements Introduction<Void> {
     /** Twice the nodes of the largest cluster. */
     private static final int CROWDED = 2000;
 

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.catalog.cluster;
 
-import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Introduction;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
@@ -27,7 +27,7 @@ public record NodePromises(long copies, long retentionMillis, long passedRetenti
   }
 
   /** Replaces what was known of a node. */
-  public record Declare(String node, NodePromises promises) implements Command<Void> {
+  public record Declare(String node, NodePromises promises) implements Introduction<Void> {
     @Override
     public Void apply(Transaction tx) {
       if (!TABLE.get(tx, node).equals(Optional.of(promises))) {

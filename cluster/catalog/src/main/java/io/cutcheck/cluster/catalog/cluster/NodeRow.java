@@ -2,7 +2,9 @@ package io.cutcheck.cluster.catalog.cluster;
 
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
+import io.cutcheck.cluster.common.Placed;
 import java.net.URI;
+import java.util.Objects;
 
 /**
  * A node that is, or was, a member.
@@ -19,11 +21,19 @@ public record NodeRow(
     boolean works,
     int formatLevel,
     boolean up,
-    Boolean runsZooKeeper) {
+    Boolean runsZooKeeper,
+    String machine,
+    String address)
+    implements Placed {
   /** By id. */
   public static final Table<NodeRow> TABLE = new Table<>("node", NodeRow.class);
 
-  /** One that runs no ZooKeeper server. */
+  public NodeRow {
+    machine = Objects.requireNonNullElse(machine, "");
+    address = Objects.requireNonNullElse(address, "");
+  }
+
+  /** One that runs no ZooKeeper server, and is known by its host name alone. */
   public NodeRow(
       String id,
       long incarnation,
@@ -32,7 +42,7 @@ public record NodeRow(
       boolean works,
       int formatLevel,
       boolean up) {
-    this(id, incarnation, url, zone, works, formatLevel, up, false);
+    this(id, incarnation, url, zone, works, formatLevel, up, false, "", "");
   }
 
   /** Whether it ran a ZooKeeper server when it was last a member, for all that the rows know. */
@@ -45,10 +55,17 @@ public record NodeRow(
   }
 
   NodeRow down() {
-    return new NodeRow(id, incarnation, url, zone, works, formatLevel, false, runsZooKeeper);
+    return new NodeRow(
+        id, incarnation, url, zone, works, formatLevel, false, runsZooKeeper, machine, address);
+  }
+
+  NodeRow on(String other) {
+    return new NodeRow(
+        id, incarnation, url, zone, works, formatLevel, up, runsZooKeeper, other, address);
   }
 
   NodeRow retired() {
-    return new NodeRow(id, incarnation, url, zone, false, formatLevel, false, runsZooKeeper);
+    return new NodeRow(
+        id, incarnation, url, zone, false, formatLevel, false, runsZooKeeper, machine, address);
   }
 }

@@ -35,6 +35,7 @@ public record StartDrain(
     new DrainList(List.copyOf(all), List.copyOf(givenUp), at).write(tx);
     if (grows) {
       ClusterState.raiseFence(tx, tx.position());
+      Layout.derive(tx);
     }
     return true;
   }

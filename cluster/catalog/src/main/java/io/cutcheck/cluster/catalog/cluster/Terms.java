@@ -5,19 +5,15 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 
 /**
- * Where the cluster keeps its files, what its nodes have promised of them, and a few of the
- * machines over which they are spread.
+ * Where the cluster keeps its files, and what its nodes have promised of them.
  *
  * @param version rises with each change
  * @param storeId marks the disks that hold this cluster's files. Empty until a node has chosen one
  * @param location {@link #DISKS} or a bucket's address. Empty until a node has said which
  * @param passedRetentionMillis the same as {@code retentionMillis}, for runs that have passed
- * @param machines by their hosts
- * @param kernels the same, by their kernels
  */
 public record Terms(
     long version,
@@ -25,12 +21,9 @@ public record Terms(
     String location,
     List<Promise> copies,
     List<Promise> retentionMillis,
-    List<Promise> passedRetentionMillis,
-    List<Machine> machines,
-    List<Machine> kernels) {
+    List<Promise> passedRetentionMillis) {
   public static final String DISKS = "the nodes' disks";
-  public static final Terms NONE =
-      new Terms(0, "", "", List.of(), List.of(), List.of(), List.of(), List.of());
+  public static final Terms NONE = new Terms(0, "", "", List.of(), List.of(), List.of());
 
   private static final Table<Terms> TERMS = new Table<>("terms", Terms.class);
 
@@ -41,9 +34,6 @@ public record Terms(
    * @param withdrawn a few of those that once promised as much, and were since started with less
    */
   public record Promise(long value, List<String> nodes, List<String> withdrawn) {}
-
-  /** A machine of the cluster, and a node that was last seen on it. */
-  public record Machine(String name, String node) {}
 
   public static Terms read(Rows rows) {
     return TERMS.get(rows, "").orElse(NONE);
@@ -63,17 +53,7 @@ public record Terms(
   public void write(Transaction tx) {
     long next = read(tx).version + 1;
     TERMS.put(
-        tx,
-        new Terms(
-            next,
-            storeId,
-            location,
-            copies,
-            retentionMillis,
-            passedRetentionMillis,
-            machines,
-            kernels),
-        "");
+        tx, new Terms(next, storeId, location, copies, retentionMillis, passedRetentionMillis), "");
     retentionMillis.stream()
         .mapToLong(Promise::value)
         .max()
@@ -86,32 +66,10 @@ public record Terms(
 
   public Terms withPromises(
       List<Promise> ofCopies, List<Promise> ofRetention, List<Promise> ofPassed) {
-    return new Terms(
-        version, storeId, location, ofCopies, ofRetention, ofPassed, machines, kernels);
-  }
-
-  public Terms withMachines(List<Machine> byHost, List<Machine> byKernel) {
-    return new Terms(
-        version,
-        storeId,
-        location,
-        copies,
-        retentionMillis,
-        passedRetentionMillis,
-        byHost,
-        byKernel);
+    return new Terms(version, storeId, location, ofCopies, ofRetention, ofPassed);
   }
 
   public Terms withStore(String id, String where) {
-    return new Terms(
-        version, id, where, copies, retentionMillis, passedRetentionMillis, machines, kernels);
-  }
-
-  Terms withoutMachinesOf(Collection<String> nodes) {
-    return withMachines(without(machines, nodes), without(kernels, nodes));
-  }
-
-  private static List<Machine> without(List<Machine> machines, Collection<String> nodes) {
-    return machines.stream().filter(known -> !nodes.contains(known.node())).toList();
+    return new Terms(version, id, where, copies, retentionMillis, passedRetentionMillis);
   }
 }
