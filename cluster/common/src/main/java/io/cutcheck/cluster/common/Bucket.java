@@ -66,6 +66,9 @@ public interface Bucket {
     return objects;
   }
 
+  /** Removes the parts of large puts that began before then and never ended. No object goes. */
+  default void abortPutsBefore(String prefix, Instant begun) throws IOException {}
+
   /** Does nothing if there is no such object. */
   void delete(String key) throws IOException;
 }

@@ -17,6 +17,7 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -39,8 +40,10 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -61,7 +64,7 @@ public final class S3Bucket implements Bucket {
   private static final int NOT_IMPLEMENTED = 501;
 
   /** For an answer's head, and for all of a listing's page. */
-  private static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
+  static final Consumer<AwsRequestOverrideConfiguration.Builder> PROMPTLY =
       call -> call.apiCallAttemptTimeout(Duration.ofSeconds(60));
 
   private static final Consumer<AwsRequestOverrideConfiguration.Builder> AS_STORED =
@@ -112,10 +115,12 @@ public final class S3Bucket implements Bucket {
 
   private final S3Client client;
   private final S3Location folder;
+  private final MultipartPut.Sizes sizes;
   private volatile boolean takesConditions = true;
 
-  S3Bucket(S3Client client, S3Location folder) {
+  S3Bucket(S3Client client, S3Location folder, MultipartPut.Sizes sizes) {
     this.client = client;
+    this.sizes = sizes;
     this.folder = folder;
   }
 
@@ -126,10 +131,56 @@ public final class S3Bucket implements Bucket {
 
   @Override
   public void put(String key, Path file, Blob content) throws IOException {
+    if (content.bytes() > sizes.largestPutBytes()) {
+      putInParts(key, file, content);
+      return;
+    }
     // One pass ties the MD5, which the service checks, to the SHA-256, which the record has.
     MessageDigest md5 = md5();
     Sha256.copyChecked(file, content, new DigestOutputStream(OutputStream.nullOutputStream(), md5));
     put(key, RequestBody.fromFile(file), md5.digest(), content.bytes(), null);
+  }
+
+  private void putInParts(String key, Path file, Blob content) throws IOException {
+    if (!call(
+            "write", key, () -> parts(folder.prefix() + key).send(file, content, sizes.partBytes()))
+        && get(key, in -> Sha256.copy(in, OutputStream.nullOutputStream(), Long.MAX_VALUE))
+            .filter(content::equals)
+            .isEmpty()) {
+      throw unconfirmed("write", key);
+    }
+  }
+
+  private MultipartPut parts(String wholeKey) {
+    return new MultipartPut(client, folder.bucket(), wholeKey);
+  }
+
+  /** It takes one page of them, and leaves the rest for the next time. */
+  @Override
+  public void abortPutsBefore(String prefix, Instant begun) throws IOException {
+    String whole = folder.prefix() + prefix;
+    ListMultipartUploadsResponse page =
+        call(
+            "list the unfinished uploads in",
+            prefix,
+            () ->
+                client.listMultipartUploads(
+                    list ->
+                        list.bucket(folder.bucket())
+                            .prefix(whole)
+                            .overrideConfiguration(PROMPTLY)));
+    for (MultipartUpload upload : page.uploads()) {
+      if (upload.key() instanceof String key
+          && key.startsWith(whole)
+          && upload.initiated() instanceof Instant since
+          && since.isBefore(begun)) {
+        parts(key).abort(upload.uploadId());
+      }
+    }
+  }
+
+  static Consumer<AwsRequestOverrideConfiguration.Builder> longEnoughFor(long bytes) {
+    return call -> call.apiCallAttemptTimeout(PUT_TIME.plusSeconds(bytes / LEAST_BYTES_A_SECOND));
   }
 
   @Override
@@ -163,7 +214,7 @@ public final class S3Bucket implements Bucket {
 
   private void put(String key, RequestBody body, byte[] md5, long bytes, String ifNoneMatch)
       throws IOException {
-    Duration limit = PUT_TIME.plusSeconds(bytes / LEAST_BYTES_A_SECOND);
+
     PutObjectResponse answer =
         call(
             "write",
@@ -175,7 +226,7 @@ public final class S3Bucket implements Bucket {
                             .key(folder.prefix() + key)
                             .ifNoneMatch(ifNoneMatch)
                             .contentMD5(Base64.getEncoder().encodeToString(md5))
-                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)),
+                            .overrideConfiguration(longEnoughFor(bytes)),
                     body));
     // The SDK takes any 200 for success, also one with an error document or a gateway's page.
     String tag = bare(answer.eTag());
@@ -316,7 +367,7 @@ public final class S3Bucket implements Bucket {
     return found.get();
   }
 
-  private static String bare(String etag) {
+  static String bare(String etag) {
     return etag == null ? "" : etag.replace("\"", "").toLowerCase(Locale.ROOT);
   }
 
@@ -486,7 +537,7 @@ public final class S3Bucket implements Bucket {
     }
   }
 
-  private static MessageDigest md5() {
+  static MessageDigest md5() {
     try {
       return MessageDigest.getInstance("MD5");
     } catch (NoSuchAlgorithmException e) {

@@ -35,23 +35,8 @@ public final class S3Service implements AutoCloseable {
 
   /** {@code endpoint} is that of another service than AWS's, such as Ceph. */
   public S3Service(Optional<URI> endpoint) throws IOException {
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .httpClient(http)
-            // Many services ignore or refuse the newer checksums. Content-MD5 works with all.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false));
     try {
-      if (endpoint.isPresent()) {
-        var region =
-            new AwsRegionProviderChain(
-                new SystemSettingsRegionProvider(),
-                new AwsProfileRegionProvider(),
-                () -> Region.US_EAST_1);
-        builder.endpointOverride(endpoint.get()).forcePathStyle(true).region(region.getRegion());
-      }
-      client = builder.build();
+      client = builder(endpoint).httpClient(http).build();
     } catch (SdkException e) {
       http.close();
       throw new IOException(
@@ -59,9 +44,29 @@ public final class S3Service implements AutoCloseable {
     }
   }
 
+  static S3ClientBuilder builder(Optional<URI> endpoint) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+
+            // Many services ignore or refuse the newer checksums. Content-MD5 works with all.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false));
+
+    if (endpoint.isPresent()) {
+      var region =
+          new AwsRegionProviderChain(
+              new SystemSettingsRegionProvider(),
+              new AwsProfileRegionProvider(),
+              () -> Region.US_EAST_1);
+      builder.endpointOverride(endpoint.get()).forcePathStyle(true).region(region.getRegion());
+    }
+    return builder;
+  }
+
   /** The objects inside that folder. */
   public S3Bucket open(S3Location folder) {
-    return new S3Bucket(client, folder);
+    return new S3Bucket(client, folder, MultipartPut.Sizes.USUAL);
   }
 
   @Override

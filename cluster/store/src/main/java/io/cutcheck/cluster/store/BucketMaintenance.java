@@ -6,6 +6,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,14 @@ import org.slf4j.LoggerFactory;
 final class BucketMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
   private static final Duration PROBE_EVERY = Duration.ofSeconds(5);
+
+  private static final Duration ABORT_EVERY = Duration.ofHours(1);
+
+  /** A wrong clock can only make a put fail, which is then repeated. */
+  private static final Duration LONGEST_PUT = Duration.ofDays(1);
+
+  /** Where files can be so large: the runs', and the archive's snapshots. */
+  private static final List<String> OF_LARGE_FILES = List.of(FileName.RUNS + "/", "rows/");
 
   private final Bucket bucket;
   private final Peers peers;
@@ -57,6 +66,17 @@ final class BucketMaintenance {
           }
         });
     tasks.repeat("probe of the bucket", Duration.ZERO, this::probe);
+    tasks.repeat(
+        "aborting abandoned puts",
+        Duration.ZERO,
+        () -> {
+          tasks.clock().sleep(ABORT_EVERY);
+          if (onDuty.getAsBoolean()) {
+            for (String prefix : OF_LARGE_FILES) {
+              bucket.abortPutsBefore(prefix, tasks.clock().now().minus(LONGEST_PUT));
+            }
+          }
+        });
   }
 
   BucketSweeper sweeper() {
