@@ -84,7 +84,13 @@ public final class UploadValidator {
         }
       }
     }
-    return validate(logs, limits.memoryBytes(), limits.memoryBytes(), cost, queued);
+    // A run that may be blamed for a full heap must have had the heap to itself.
+    long most = limits.memoryBytes();
+    return validate(logs, mayFillHeap(most) ? scheduler.memoryBytes() : most, most, cost, queued);
+  }
+
+  private boolean mayFillHeap(long memory) {
+    return memory > scheduler.memoryBytes() / 2;
   }
 
   /** A compression bomb takes seconds to reach the limit on bytes, and need not do so twice. */
@@ -150,7 +156,7 @@ public final class UploadValidator {
    * A run that is within that was not to blame.
    */
   private Trace parse(RunSource logs, long memory) throws RejectedRun, IOException {
-    if (memory <= scheduler.memoryBytes() / 2) {
+    if (!mayFillHeap(memory)) {
       return Traces.read(logs, limits.withMemoryBytes(memory));
     }
     try {

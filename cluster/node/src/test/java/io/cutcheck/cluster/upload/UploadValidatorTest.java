@@ -15,6 +15,7 @@ import io.cutcheck.trace.Traces;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,35 @@ class UploadValidatorTest {
         var _ = validator.validate(LOGS, estimate, readings::incrementAndGet)) {
       assertThat(readings).hasValue(1);
       assertThat(check.isPreempted()).isFalse();
+    }
+  }
+
+  @Test
+  void aRunIsNotRejectedForAHeapThatAnotherWorkerHasFilled() throws Exception {
+    long counted = countedByTheReader();
+    var scheduler = new Scheduler(2, counted * 18 / 10, Processor.SYSTEM, Clock.SYSTEM);
+    var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
+    Limits limits = Limits.DEFAULT.withMemoryBytes(counted * 12 / 10);
+    var validator = new UploadValidator(scheduler, null, limits, stages);
+    var isFull = new AtomicBoolean(true);
+    RunSource braked =
+        LOGS.withProgressHook(
+            () -> {
+              if (isFull.getAndSet(false)) {
+                throw new OutOfMemoryError("the heap is nearly full");
+              }
+            });
+
+    Permit check = scheduler.request(WorkClass.RECHECK, counted / 4, 1);
+    Runnable makeWay =
+        () -> {
+          if (check.isPreempted()) {
+            isFull.set(false);
+            check.close();
+          }
+        };
+    try (var run = validator.validate(braked, counted, makeWay)) {
+      assertThat(run.trace().memoryBytes()).isPositive();
     }
   }
 
