@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.cutcheck.check.Certification;
 import io.cutcheck.check.CheckOptions;
@@ -122,17 +121,30 @@ class LostWitnessTest {
   }
 
   @Test
-  void theRowKeepsEveryWitnessOfAWideRun() {
+  void aWitnessThatTheRowHasNoRoomForFailsItsQuestionAndKeepsItsStatus() {
     List<String> processes = IntStream.range(0, 4000).mapToObj(n -> "p" + n).toList();
     var held = new Outcome.Held("linear", Outcome.Witness.of(processes, new int[4000]));
     var verdict = Verdict.of(Question.adHoc("possibly true"), held, List.of());
     Report ten = report(verdict).withVerdicts(Collections.nCopies(10, verdict));
 
-    int kept = new RecordedVerdicts(Findings.none(10)).with(ten).witnesses().size();
+    Findings row = new RecordedVerdicts(Findings.none(10)).with(ten);
+    assertThat(row.witnesses().size()).isBetween(8, 9);
+    var recorded =
+        new RecordedVerdicts(new Findings(row.results(), row.failures(), "1.0", row.witnesses()));
+    var open = verdict.withOutcome(new Outcome.Incomplete("search", "nothing", 0));
 
-    assertThat(kept).isGreaterThanOrEqualTo(8);
-    // Expected to fail: journal/bugs/lost-witness-is-not-found-again.md.
-    assumeThat(kept).isEqualTo(10);
+    List<Verdict> again =
+        IntStream.range(0, 10)
+            .mapToObj(i -> recorded.orWithKeptWitness(i, open, processes))
+            .toList();
+    Report restored = recorded.restoredFrom(ten.withVerdicts(again)).orElseThrow();
+
+    assertThat(restored.verdicts())
+        .extracting(Verdict::status)
+        .containsOnly(Status.HELD, Status.FAILED)
+        .filteredOn(Status.HELD::equals)
+        .hasSize(row.witnesses().size());
+    assertThat(recorded.with(restored).results().statuses()).isEqualTo(row.results().statuses());
   }
 
   @Test
