@@ -59,6 +59,12 @@ public final class BucketArchive implements LogArchive {
     return has(block.home(), block.id());
   }
 
+  /** Whether that block's slot is empty. One that is damaged is not. */
+  public boolean hasNothingFor(LogBlock block) throws IOException {
+    return !log.exists(
+        BucketKeys.block(BucketWriter.generationOf(block).number(), block.position()));
+  }
+
   /** Whether any cluster has left files of runs here. It lists them all. */
   public boolean hasRuns() throws IOException {
     var found = new AtomicBoolean();

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -292,6 +293,45 @@ class LeaderDutiesTest {
 
           assertThat(log.execute(nodes.getLast(), new Ledger.Append("second", 0)).number())
               .isEqualTo(2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aCopyOfTheBucketThatLacksOnlyTheLastBlockIsRefused(int size) {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          SimulatedLog log = founded(cluster, size, Home.BUCKET);
+          log.execute("n0", new Ledger.Append("last", 0));
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          cluster.clock().sleep(Duration.ofSeconds(30));
+          var copy = new MemoryBucket(true);
+          copy.objects().putAll(log.bucket.objects());
+          copy.objects()
+              .remove(
+                  copy.objects().keySet().stream()
+                      .filter(key -> key.matches("log/[0-9]+/[0-9]{18}"))
+                      .max(Comparator.naturalOrder())
+                      .orElseThrow());
+          log.nodes.forEach(node -> log.otherStores.put(node, Optional.of(copy)));
+          log.startAll();
+          cluster.clock().sleep(Duration.ofSeconds(30));
+
+          assertThatThrownBy(() -> log.execute("n0", new Ledger.Append("lost", 0)))
+              .isInstanceOf(Unavailable.class);
+          log.await(
+              "it says why", () -> log.service("n0").whyNotReady().orElse("").contains("old copy"));
+
+          log.otherStores.clear();
+          for (String node : log.nodes) {
+            log.kill(node);
+          }
+          log.startAll();
+          log.awaitWhole();
+          assertThat(log.read("n0", new Ledger.All())).hasSize(2);
         });
   }
 
