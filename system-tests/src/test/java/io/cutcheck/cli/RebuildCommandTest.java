@@ -222,6 +222,46 @@ class RebuildCommandTest {
   }
 
   @Test
+  void aForgottenRunBeyondTheLimitsOutlastsTheRetentionAndComesBackWithHigherOnes()
+      throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      api.put("/v1/runs/small", tar(true)).is(201);
+      Path backup = folder.resolve("backup");
+      assertThat(
+              cutcheck("cluster", "backup", "--server", cluster.servers(), "--out", backup).exit())
+          .isZero();
+      byte[] large = Sample.of(folder, "large", 2).bytes();
+      api.put("/v1/runs/large", large).is(201);
+      api.put("/v1/runs/marker", tar(false)).is(201);
+      node.kill();
+      for (String part : List.of("keeper", "rows", "archive")) {
+        Files.move(node.data().resolve(part), folder.resolve("lost-" + part));
+      }
+
+      try (Machine limited = node.withFlags("--max-events", "100", "--retention", "4s")) {
+        limited.start();
+        awaitAdvice(api);
+        rebuild(cluster, "--backup", backup);
+        cluster.awaitReady(0);
+        api.get("/v1/runs/large").is(404);
+        Path aside = node.data().resolve("store/set-aside");
+        Eventually.holds(
+            "both aside",
+            () -> Files.exists(aside.resolve("large")) && Files.exists(aside.resolve("marker")));
+        rebuild(cluster, "--accept", "");
+        Eventually.holds("the sweep", () -> Files.notExists(aside.resolve("marker")));
+        limited.stop();
+      }
+      node.start();
+
+      Eventually.holds("its return", () -> api.get("/v1/runs/large").status() == 200);
+      assertThat(api.persist("/v1/runs/large/logs").is(200).bytes()).isEqualTo(large);
+    }
+  }
+
+  @Test
   void copiesOfTheStoreAndTheArchiveBringAllBackAndTheStoreAloneSaysWhatIsMissing()
       throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {

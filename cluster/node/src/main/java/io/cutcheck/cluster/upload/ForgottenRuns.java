@@ -7,7 +7,9 @@ import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.run.OversizedLogs;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -69,6 +71,13 @@ public final class ForgottenRuns {
     }
   }
 
+  private enum Fate {
+    SETTLED,
+    /** Other logs have the name, or nothing tells whether its deletion came after these. */
+    NAME_TAKEN,
+    TOO_LARGE
+  }
+
   private final Catalog catalog;
   private final RunStore store;
   private final ForgottenFiles files;
@@ -90,6 +99,18 @@ public final class ForgottenRuns {
   /** Each node reads its own disk, and the coordinators a bucket. */
   public void start(Peers peers) {
     catalog.watch(Doubt.key(), changed::release);
+    var limitsChanged = new Semaphore(0);
+    catalog.watch(NodeLimits.TABLE.key(), limitsChanged::release);
+    tasks.repeat(
+        "taking oversized runs back",
+        peers.slowPace(PAUSE),
+        () -> {
+          limitsChanged.drainPermits();
+          if (!store.isShared() || peers.isCoordinator()) {
+            takeOversized();
+          }
+          limitsChanged.acquire();
+        });
     tasks.repeat(
         "taking forgotten runs back",
         PAUSE,
@@ -123,7 +144,14 @@ public final class ForgottenRuns {
 
   private void takeAll(long rebuild) throws InterruptedException {
     try {
-      files.readAll(rebuild, this::take);
+      files.readAll(
+          rebuild,
+          (folder, stamp, content) -> {
+            if (!take(folder, stamp, content)) {
+              var file = new OversizedLogs.Entry(folder, content.blob().hash(), rebuild);
+              catalog.execute(new OversizedLogs.Note(file, true));
+            }
+          });
       done = rebuild;
       LOG.info("the runs that the rebuild had forgotten are back from this node's store");
     } catch (IOException e) {
@@ -132,49 +160,73 @@ public final class ForgottenRuns {
     }
   }
 
-  /** A report or a checkpoint is rejected, like any upload that is no run. */
-  private void take(String folder, long stamp, ReceivedUpload content)
-      throws IOException, InterruptedException {
-    boolean isPack = Pack.isFolder(folder) && content.bytes() <= Pack.MOST_BYTES;
-    if (!isPack) {
-      upload(folder, stamp, content);
-      return;
+  /** Some node's limits may have risen. That is tried also after the doubt has ended. */
+  private void takeOversized() throws IOException, InterruptedException {
+    for (OversizedLogs.Entry file : catalog.readRecent(new OversizedLogs.ReadAll())) {
+      files.read(
+          file.rebuild(),
+          (folder, hash) -> folder.equals(file.folder()) && hash.equals(file.hash()),
+          (folder, stamp, content) -> {
+            if (takeParts(folder, stamp, content)) {
+              catalog.execute(new OversizedLogs.Note(file, false));
+            }
+          });
     }
-    if (!catalog.readRecent(new HasFileIn(folder))) {
-      for (Pack.Part part : Pack.partsOf(content.content())) {
-        try (var tar = new ReceivedUpload(part.bytes(), store.scratch())) {
-          upload(part.run(), stamp, tar);
-        }
+  }
+
+  /** False if a run is too large. */
+  private boolean take(String folder, long stamp, ReceivedUpload content)
+      throws IOException, InterruptedException {
+    return isPack(folder, content) && catalog.readRecent(new HasFileIn(folder))
+        || takeParts(folder, stamp, content);
+  }
+
+  private static boolean isPack(String folder, ReceivedUpload content) {
+    return Pack.isFolder(folder) && content.bytes() <= Pack.MOST_BYTES;
+  }
+
+  /** A report or a checkpoint is rejected, like any upload that is no run. */
+  private boolean takeParts(String folder, long stamp, ReceivedUpload content)
+      throws IOException, InterruptedException {
+    if (!isPack(folder, content)) {
+      return upload(folder, stamp, content);
+    }
+    boolean allFit = true;
+    for (Pack.Part part : Pack.partsOf(content.content())) {
+      try (var tar = new ReceivedUpload(part.bytes(), store.scratch())) {
+        allFit &= upload(part.run(), stamp, tar);
       }
     }
+    return allFit;
   }
 
   /** Logs whose name is null, or has passed to others, are named after their hash. */
-  private void upload(String run, long stamp, ReceivedUpload tar)
+  private boolean upload(String run, long stamp, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    if (run == null || !isSettledAs(run, stamp, tar)) {
-      isSettledAs(RunTable.restoredName(tar.blob()), stamp, tar);
+    Fate fate = run == null ? Fate.NAME_TAKEN : uploadAs(run, stamp, tar);
+    if (fate == Fate.NAME_TAKEN) {
+      fate = uploadAs(RunTable.restoredName(tar.blob()), stamp, tar);
     }
+    return fate != Fate.TOO_LARGE;
   }
 
-  /** False if other logs have the name, or nothing tells whether its deletion came after these. */
-  private boolean isSettledAs(String run, long stamp, ReceivedUpload tar)
+  private Fate uploadAs(String run, long stamp, ReceivedUpload tar)
       throws IOException, InterruptedException {
     Slot slot = catalog.readRecent(new ReadSlot(run));
     Call call = Call.at(Math.max(stamp, slot.earliest));
     if (call.isBefore(slot.deletedAt) && slot.deletedAt > slot.takenAt) {
-      return true;
+      return Fate.SETTLED;
     }
     if (slot.run instanceof RunRow known) {
       boolean same = known.facts().tar().equals(tar.blob());
       // The very same tar mends lost logs. Another can be compared only with sound ones.
       if (same == hasLogs(known)) {
-        return same;
+        return same ? Fate.SETTLED : Fate.NAME_TAKEN;
       }
     }
     if (call.isBefore(slot.deletedAt)) {
       if (!run.equals(RunTable.restoredName(tar.blob()))) {
-        return false;
+        return Fate.NAME_TAKEN;
       }
       call = Call.at(slot.takenAt);
     }
@@ -184,10 +236,10 @@ public final class ForgottenRuns {
     PackReceipt packed = intake.pack(List.of(upload)).getFirst();
     UploadReceipt receipt = intake.finish(upload, packed, () -> false);
     if (receipt.isTooLarge()) {
-      LOG.warn(
-          "{} is not back. Raise a node's limits, and restart this one before the doubt ends", run);
+      LOG.warn("{} is not back. Its logs are kept until a node is started with higher limits", run);
+      return Fate.TOO_LARGE;
     }
-    return receipt.kind() != UploadReceipt.Kind.CONFLICT;
+    return receipt.kind() == UploadReceipt.Kind.CONFLICT ? Fate.NAME_TAKEN : Fate.SETTLED;
   }
 
   private boolean hasLogs(RunRow run) {

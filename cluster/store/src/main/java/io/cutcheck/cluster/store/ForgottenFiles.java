@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * Finds the {@link Strays} that were written before a position, and reads them. It changes nothing.
@@ -50,7 +52,13 @@ public final class ForgottenFiles {
 
   /** Fails at the end if any file has, so that one does not keep the others. */
   public void readAll(long before, Taker taker) throws IOException, InterruptedException {
-    var pass = new Pass(before, taker);
+    read(before, (_, _) -> true, taker);
+  }
+
+  /** The same for only some of them. */
+  public void read(long before, BiPredicate<String, String> hasFolderAndHash, Taker taker)
+      throws IOException, InterruptedException {
+    var pass = new Pass(before, file -> hasFolderAndHash.test(file.run(), file.hash()), taker);
     if (bucket.isPresent()) {
       bucket
           .get()
@@ -91,17 +99,19 @@ public final class ForgottenFiles {
   /** The state of one call of {@link #readAll}. */
   private final class Pass {
     private final long before;
+    private final Predicate<FileName> wanted;
     private final Taker taker;
     private final List<FileName> page = new ArrayList<>();
     private IOException failure;
 
-    Pass(long before, Taker taker) {
+    Pass(long before, Predicate<FileName> wanted, Taker taker) {
+      this.wanted = wanted;
       this.before = before;
       this.taker = taker;
     }
 
     void consider(List<FileName> files) throws IOException {
-      page.addAll(files);
+      files.stream().filter(wanted).forEach(page::add);
       if (page.size() >= Strays.PAGE) {
         takePage();
       }

@@ -27,14 +27,15 @@ public final class LostLogs {
   private LostLogs() {}
 
   /**
-   * Whether a file that has no row may hold a lost run's logs. That goes by its folder, which a
-   * pack shares with its successors.
+   * Whether a file that has no row may hold a lost run's logs, or {@link OversizedLogs}. That goes
+   * by its folder, which a pack shares with its successors.
    */
   public record MayBeIn(String file) implements Query<Boolean> {
     @Override
     public Boolean read(Rows rows) {
       String folder = StoredFile.folderOf(file);
       return PLACES.hasAny(rows, folder)
+          || OversizedLogs.areIn(rows, folder)
           || folder.startsWith(StoredFile.PACK) && UnplacedLogs.mayBeInAnyPack(rows)
           || RunTable.RUNS.get(rows, folder).filter(RunRow::isLost).isPresent();
     }
