@@ -129,8 +129,14 @@ final class RepairThrottle {
     while (busy.getAsBoolean()
         && !over.getAsBoolean()
         && !clock.hasElapsed(LONGEST_WAIT, startNanos)) {
-      clock.sleep(LOOK_EVERY);
+      clock.sleep(untilNextLook());
     }
+  }
+
+  /** A look that came after the debt was paid would waste a part of the share. */
+  private synchronized Duration untilNextLook() {
+    long owed = paidAtNanos - clock.nanoTime() - PAID.toNanos();
+    return owed > 0 && owed < LOOK_EVERY.toNanos() ? Duration.ofNanos(owed) : LOOK_EVERY;
   }
 
   private Duration timeFor(long bytes) {
