@@ -68,6 +68,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |
 | | [calls-on-the-log](calls-on-the-log.md) | a call is one command or one query; dating calls back; lost logs |
 | | [catalog-log](catalog-log.md) | the leader, the keepers' rows, and how a catalog that has gone back is noticed |
+| | [declared layout](declared-layout.md) | counting copies against the declared machines and zones, and how a node knows its machine |
 | | [archive](archive.md) | the durable copy of the catalog's blocks, on three disks or in a bucket |
 | | [migration](migration.md) | the upgrade to 3.0 reads only a sound catalog, and is tested on what old versions really wrote |
 | | [one-stop-upgrade](one-stop-upgrade.md) | 4.0 does not run beside older nodes, and converts their rows before it serves |

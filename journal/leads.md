@@ -4,10 +4,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Could lose data**
 
-- `ForgottenRuns` leaves out a run that is beyond every node's present limits, and only logs that.
-- While the only zone left takes new runs, its loss loses them. They spread within 10 s of another's return (`SpreadTest`).
-- A copy of the bucket that lacks only the last block and its logs may be accepted.
-- A machine that is left alone acknowledges changes until the other's session has ended.
+None is open.
 
 **Could pass falsely**
 
@@ -18,7 +15,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 **Others**
 
 - The recipe `duplicates_were_tried` has no simulator. Six Raft recipes and the three for isolation are judged only as groups.
-- `HeapBrake` can strike another worker, and `UploadValidator.parse` might then reject a sound run as `too_large`. `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
+- `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
 - `Peers.awaitsAServer` counts departed nodes that are no keepers. `Drains.keepersAmong` would let a keeper go that is up as an ordinary node.
 - Once, `--accept ''` found no batch in doubt, five seconds after one had been.
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.

@@ -242,3 +242,11 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 | `RebuildTest.aClusterThatWasFoundedBeforeTheRestoredRunsCameGivesWayToTheirBackup`, and the end of `RebuildCommandTest.aScheduledBackupDoesNotReplaceTheGoodOneAfterAllDisksAreLost` | the rebuild is refused, and the steps that it names bring the same data back |
 | `RebuildTest.aBlankClusterIsNeitherBackedUpNorFoundedByTheAttempt` | `FoundingTest`, for several nodes and for one |
 | `LeaderDutiesTest.aLeaderWhoseMachineComesToLeadZooKeeperHandsOver` began as soon as the cluster was founded | it first waits 6 s. Keepers no longer follow a blank leader, which so sees a successor only at its second reading of their clocks. The limits are the same |
+
+## The declared layout
+
+| was | why it can't stand | now |
+| --- | --- | --- |
+| `SpreadTest.noPinIsAcknowledgedOnOneMachine…` | the rule has moved to the leader, which that simulation lacks | `LayoutGuardTest`, on the real log, for machines and zones |
+| `aRunThatOneZoneHasTakenAlone…`, `aZoneThatIsLeftAloneTakesRuns…`, `aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft` | a zone that is left alone takes no run and no deletion | `nothingIsAcknowledgedInOnePlace…` with zones, `aZoneThatIsLeftAloneTakesRunsOnlyOnce…`, `uploadsGoOnWithoutAnyOnePlaceOfThree…` |
+| `theOnlyMachineIsNotTakenForASecondOne…`, `norWhileASession…` | after the reboot no node had a former boot id or name, which is just how a second machine looks | the same faults, with nodes that keep their names. `oneWithANewKernelAndANewNameIsAnotherMachine` has the other case |

@@ -14,11 +14,11 @@ After a crash the rows are replayed from the archive. A block has the rows that 
 
 ## Fix
 
-Open. None was tried: skipping a block could leave rows that contradict each other, and a second copy on the same disk changes what is stored.
+It is beyond [the fault model](../../docs/promises.md#the-fault-model). None was tried: skipping a block could leave rows that contradict each other, and a second copy on the same disk changes what is stored.
 
 ## Test
 
-`open-bugs/damaged-block-costs-the-later-ones`, which is expected to fail.
+`FaultModelTest.aDamagedBlockOfTheOnlyCopyNeedsForceAndPutsEveryBatchInDoubt` shows that it is loud.
 
 ## Cost
 

@@ -14,12 +14,13 @@ A drain is exempt from the rule of two machines. So are expiry, repair and the s
 
 ## Fix
 
-Open. A drain is the operator's word that no second machine is left, so refusing it would leave the cluster without a way to take writes again. Nothing else was tried.
+The leader refuses every command, and holds back its background work, while the archive can't span [the declared layout](../declared-layout.md). It judges a command by the layout that it leaves,
+so the drain of all absent places passes, and no other. A keeper's machine can't be drained then until its server has been replaced, which is the case that showed.
 
 ## Test
 
-`open-bugs/lone-machine-records-a-drain`, which is expected to fail.
+`LayoutGuardTest`, `DrainTest.aKeepersMachineIsNotGivenUpByTheOnlyOneLeft`, and on real nodes `DrainCommandTest.aMachineThatIsLeftAloneRecordsNoDrainButThatOfAllTheOthers`.
 
 ## Cost
 
-None.
+On a machine that is left alone, nothing expires or is repaired.

@@ -1,6 +1,6 @@
 # An earlier engine's lost witness may not be found again
 
-Status: open for a witness that no row has, as the last section says. PROMISE. No verdict is wrong, and nothing passes that failed.
+A witness that no row has is beyond [the fault model](../../docs/promises.md#the-fault-model), as the last section says. No verdict is wrong, and nothing passes that failed.
 
 ## How it showed
 
@@ -45,4 +45,4 @@ The row also keeps the key that is not linearizable, and that a `for …: defini
 ## What is left
 
 Such a question is [`failed` in its report](lost-witness-holds-up-its-report.md), though P79 promises the same status. A cut that is gone, and that this engine can't find, can't be shown.
-A larger bound would only move the case: every call that waits for a check holds its row, and a row has 16 MiB at most. `LostWitnessTest.theRowKeepsEveryWitnessOfAWideRun` is expected to fail.
+A larger bound would only move the case: every call that waits for a check holds its row, and a row has 16 MiB at most. `LostWitnessTest.aWitnessThatTheRowHasNoRoomForFailsItsQuestionAndKeepsItsStatus` shows that it is loud.

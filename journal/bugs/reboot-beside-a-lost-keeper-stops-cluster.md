@@ -28,7 +28,7 @@ Five keepers bear both faults. The log names the way out: to start a machine of 
 
 ## Test
 
-`open-bugs/reboot-beside-a-lost-keeper-stops-cluster`, which is expected to fail.
+It is beyond [the fault model](../../docs/promises.md#the-fault-model). `FaultModelTest.aRebootBesideALostKeeperStopsTheClusterUntilThatOnesNameAnswers` shows the stop, and the way out.
 
 ## Cost
 

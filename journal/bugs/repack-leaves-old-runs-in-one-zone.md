@@ -24,3 +24,7 @@ It waits while the members are in one zone and an undrained node is in another. 
 
 A deleted run's bytes stay in its pack until a second zone is back, or the absent nodes are drained. That breaks P116, and `SpreadTest.aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft` is expected to fail.
 Not yet tried: write the pack again at once, and have the other zones keep the old one until the new one has reached them.
+
+## Since 4.0
+
+A zone that is left alone [acknowledges nothing](../declared-layout.md), so no deletion either, and P116 holds. `Repacker` has no rule of its own any more: a new pack needs two zones as any file does.
