@@ -6,7 +6,7 @@ A review of the source.
 
 ## How it showed
 
-In simulation. All nodes stopped just after a call, and started on a copy without that call's block. They served, though the copy may lack the logs that the block names.
+In simulation. All nodes stopped just after a call, and started on a copy without that call's block. They served, though such a copy also lacks the logs that the block names.
 
 ## Cause
 
@@ -14,12 +14,14 @@ ZooKeeper has the newest block, and a new leader puts it again, since its predec
 
 ## Fix
 
-A block that any member has heard of, or applied, was confirmed. After a stop of all nodes, the leader refuses a bucket that has nothing in its slot.
+After a stop of all nodes, a leader that does not find the head in the bucket first looks for each file that the head names (`HeadFiles`). If they are there, nothing is lost by putting it again.
+
+The first attempt asked whether any node had heard of the block, which would show that it was confirmed. After a crash of all nodes, none may remember.
 
 ## Test
 
-`LeaderDutiesTest.aCopyOfTheBucketThatLacksOnlyTheLastBlockIsRefused`.
+`LeaderDutiesTest.aCopyOfTheBucketThatLacksOnlyTheLastBlockAndItsLogsIsRefused`.
 
 ## Cost
 
-One more get when a cluster starts. If no running node has heard of the block, it is put again as before, and logs that are missing show as `under_replicated` and then as `lost`.
+One more get when a cluster starts, and a listing for each file if the head is missing.

@@ -56,7 +56,7 @@ class FaultModelTest {
       cluster.awaitReady(0);
       Ran gate = cutcheck("digest", "night", "--fail-on-new", server);
       assertThat(gate.exit()).isNotZero();
-      assertThat(gate.out() + gate.err()).contains("doubt");
+      assertThat(gate.out() + gate.err()).contains("--accept");
     }
   }
 

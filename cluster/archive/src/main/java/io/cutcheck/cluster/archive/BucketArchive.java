@@ -59,10 +59,15 @@ public final class BucketArchive implements LogArchive {
     return has(block.home(), block.id());
   }
 
-  /** Whether that block's slot is empty. One that is damaged is not. */
-  public boolean hasNothingFor(LogBlock block) throws IOException {
-    return !log.exists(
-        BucketKeys.block(BucketWriter.generationOf(block).number(), block.position()));
+  public LogBlock predecessorOf(LogBlock block) throws IOException {
+    return log.block(BucketWriter.generationOf(block).number(), block.position() - 1)
+        .filter(found -> found.id().equals(block.previous()))
+        .orElseThrow(() -> new MissingBlocks(location() + " lacks " + block.previous()));
+  }
+
+  /** Whether the store has an object for a file of this name. */
+  public boolean hasFile(String name) throws IOException {
+    return !bucket.list(name).isEmpty();
   }
 
   /** Whether any cluster has left files of runs here. It lists them all. */

@@ -32,6 +32,10 @@ final class BlockPayloads {
     return payloads;
   }
 
+  static boolean isFirst(byte[] payload) {
+    return (payload[0] & FIRST) != 0;
+  }
+
   /** The changes that the payload completes. It is no part of later ones until it is passed. */
   Optional<List<Row>> completedBy(byte[] payload) throws IOException {
     if ((payload[0] & LAST) == 0) {

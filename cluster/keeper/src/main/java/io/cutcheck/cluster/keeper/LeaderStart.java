@@ -5,7 +5,6 @@ import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.archive.MissingBlocks;
-import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
@@ -86,8 +85,8 @@ final class LeaderStart {
           .archive()
           .requireNothingAfter(head, members, left.isNegative() ? Duration.ZERO : left);
     }
-    if (!headIsNewest) {
-      requireHeadInBucket(head);
+    if (!headIsNewest && context.archive() instanceof BucketArchive bucket) {
+      HeadFiles.requireIn(bucket, head);
     }
     if (shared.whyNotLead(head).orElse(null) instanceof String why) {
       throw new Unavailable(why);
@@ -123,18 +122,6 @@ final class LeaderStart {
           "the catalog may have gone back: the holders "
               + unsure
               + " are away, or their archives are restored copies");
-    }
-  }
-
-  /** The head is put again, which would hide that a copy lacks it, and the logs that it names. */
-  private void requireHeadInBucket(LogBlock head) throws IOException, InterruptedException {
-    var confirmed = new Sighting(head.id().cluster(), head.position(), 0);
-    if (context.archive() instanceof BucketArchive bucket
-        && bucket.hasNothingFor(head)
-        && context.sightings().values().stream().anyMatch(node -> node.hasReached(confirmed))) {
-      throw new Unavailable(
-          "%s lacks %s, which was confirmed; is this an old copy of the bucket?"
-              .formatted(bucket.location(), head));
     }
   }
 

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.cutcheck.cluster.catalog.Command;
+import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.Tick;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.MemoryBucket;
@@ -297,19 +302,22 @@ class LeaderDutiesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aCopyOfTheBucketThatLacksOnlyTheLastBlockIsRefused(int size) {
+  @CsvSource({"1, 0", "3, 0", "3, 2000000"})
+  void aCopyOfTheBucketThatLacksOnlyTheLastBlockAndItsLogsIsRefused(int size, int ballast) {
     SimulatedCluster.playMany(
         3,
         cluster -> {
           SimulatedLog log = founded(cluster, size, Home.BUCKET);
-          log.execute("n0", new Ledger.Append("last", 0));
+          String logs = "runs/r/logs";
+          log.bucket.put(logs, new byte[1]);
+          log.execute("n0", new NameFile(logs, ballast));
           for (String node : log.nodes) {
             log.kill(node);
           }
           cluster.clock().sleep(Duration.ofSeconds(30));
           var copy = new MemoryBucket(true);
           copy.objects().putAll(log.bucket.objects());
+          copy.objects().remove(logs);
           copy.objects()
               .remove(
                   copy.objects().keySet().stream()
@@ -325,14 +333,18 @@ class LeaderDutiesTest {
           log.await(
               "it says why", () -> log.service("n0").whyNotReady().orElse("").contains("old copy"));
 
-          log.otherStores.clear();
-          for (String node : log.nodes) {
-            log.kill(node);
-          }
-          log.startAll();
+          copy.put(logs, new byte[1]);
           log.awaitWhole();
           assertThat(log.read("n0", new Ledger.All())).hasSize(2);
         });
+  }
+
+  record NameFile(String name, int ballast) implements Command<Ledger.Entry> {
+    @Override
+    public Ledger.Entry apply(Transaction tx) {
+      FileTable.FILES.put(tx, new FileRow(name, Sha256.of(new byte[1]), List.of()), name);
+      return new Ledger.Append(name, ballast).apply(tx);
+    }
   }
 
   @ParameterizedTest
