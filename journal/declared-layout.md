@@ -38,3 +38,4 @@ A machine that changes both its boot id and its names looks just like a second o
 - A block that was under way when the others fell silent is applied, so reads may show a change that got 503.
 - A new leader does not know that earlier blocks were in one place. If it takes over just as a second place returns, it may answer before that holder has fetched them.
 - A zone whose disks all refuse a block is excused, as in 3.1, or nothing could be deleted to relieve it.
+- A machine is declared only once one of its nodes has joined. `cluster init` waits for most keepers, so start all machines first.

@@ -25,7 +25,6 @@ class DrainCommandTest {
       throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 4);
         var other = cluster.movedTo("127.0.0.2", 3)) {
-      cluster.api(0).put("/v1/suites/first", "[q]\nquery = 'possibly false'").is(201);
       cluster.node(3).stop();
       other.start();
       var there = new Api(URI.create("http://127.0.0.2:" + cluster.url(3).getPort()));
