@@ -90,7 +90,7 @@ public final class Checker {
               } catch (RuntimeException | Error e) {
                 // It was stopped at an arbitrary point, so what it has cached may be half made.
                 current.set(new Checker(trace, nanoTime));
-                return Verdict.of(question, Outcome.Failed.of(e), List.of());
+                return Verdict.of(question.on(trace), Outcome.Failed.of(e), List.of());
               }
             });
     return Report.of(run, trace, verdicts).withProofs(options.proofs());
@@ -102,14 +102,16 @@ public final class Checker {
    *
    * @throws Unconfirmed if the independent checker refuses the evidence
    */
-  public Verdict check(Question question, CheckOptions options) {
+  public Verdict check(Question asked, CheckOptions options) {
+    Question question = asked.on(trace);
     long start = nanoTime.getAsLong();
     Verdict verdict = new GuessedPasses(trace).withheld(question, answer(question, options, true));
     return verdict.withStat("millis", millisSince(start));
   }
 
   /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
-  public Verdict decide(Question question, CheckOptions options) {
+  public Verdict decide(Question asked, CheckOptions options) {
+    Question question = asked.on(trace);
     return new GuessedPasses(trace).withheld(question, answer(question, options, false));
   }
 
@@ -198,7 +200,8 @@ public final class Checker {
    *
    * @throws QueryError if the query does not fit the run
    */
-  public Explanation explain(Question question, SafePoint safePoint) {
+  public Explanation explain(Question asked, SafePoint safePoint) {
+    Question question = asked.on(trace);
     Fit fit = fit(question, safePoint);
     if (fit.error().isPresent()) {
       throw fit.error().get();
@@ -232,7 +235,7 @@ public final class Checker {
 
   /** Explains the cuts at which a question's predicate is true. */
   public WitnessExplainer explainer(Question question, SafePoint safePoint) {
-    return explainer(question, List.of(), safePoint);
+    return explainer(question.on(trace), List.of(), safePoint);
   }
 
   private WitnessExplainer explainer(Question question, List<Binding> hints, SafePoint safePoint) {

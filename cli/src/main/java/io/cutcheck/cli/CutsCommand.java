@@ -49,8 +49,9 @@ final class CutsCommand implements Callable<Integer> {
     if (threads < 1 || threads > 1024) {
       throw new UsageError("cutcheck: --threads must be from 1 to 1024");
     }
-    ClockSkew skew = skewOption.skew().orElse(ClockSkew.UNBOUNDED);
+    ClockSkew given = skewOption.skew().orElse(ClockSkew.UNSTATED);
     Trace trace = Traces.read(ignore.run(run), limits.limits(), threads);
+    ClockSkew skew = given.in(trace);
     if (new Fitter(trace).skewFault(skew).orElse(null) instanceof String fault) {
       throw new UsageError("cutcheck: " + fault);
     }

@@ -23,7 +23,7 @@ final class InputFiles {
 
   static Suite query(String text, Optional<ClockSkew> skew) {
     try {
-      return new Suite(List.of(Question.adHoc(text).withSkew(skew.orElse(ClockSkew.UNBOUNDED))));
+      return new Suite(List.of(Question.adHoc(text).withSkew(skew.orElse(ClockSkew.UNSTATED))));
     } catch (QueryError e) {
       throw new UsageError("query: " + e.getMessage() + "\n" + e.span().underline(text));
     }

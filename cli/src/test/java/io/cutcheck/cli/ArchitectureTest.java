@@ -47,7 +47,8 @@ class ArchitectureTest {
       | TimestampRanks:(count|example|of)
       | Trace:(events|fields|labels|maps|messages|order|processNames|ranks|sealed|strings
               |timestampRanks|timestamps|variables)
-      | (HybridTable|ValueType|Traces|RunSource|Limits|RejectedRun|Problem|Code|StoredDoubts):.*
+      | (HybridTable|ValueType|Traces|RunSource|IgnoredFiles|Limits|RejectedRun|Problem|Code
+        |StoredDoubts):.*
       """;
 
   @Test

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +39,61 @@ class SkewOptionTest {
         .map(verdict -> verdict.status().word() + " " + verdict.skew())
         .containsExactly("never_held 4.5", "held inf");
     assertThat(ran.out()).containsOnlyOnce("\"skew\":");
+  }
+
+  @Test
+  void aManifestsCountsWhereNoOtherIsSetBeItInf(@TempDir Path out) throws IOException {
+    stateSkew("4.50");
+    Path suite =
+        Files.writeString(
+            out.resolve("suite.toml"),
+            "[usual]\nquery = '%s'\n[own]\nquery = '%1$s'\nskew = inf\n[t]\nquery = 'possibly timed'"
+                .formatted(BOTH));
+    Path unbounded =
+        Files.writeString(out.resolve("inf.toml"), "skew = inf\n[q]\nquery = '%s'".formatted(BOTH));
+
+    assertThat(verdicts("--suite", suite))
+        .containsExactly("never_held 4.5", "held inf", "held 4.5");
+    assertThat(verdicts("--suite", suite, "--skew=9"))
+        .containsExactly("held 9", "held inf", "held 9");
+    assertThat(verdicts("--suite", unbounded)).containsExactly("held inf");
+    assertThat(verdicts("--query", BOTH)).containsExactly("never_held 4.5");
+    assertThat(verdicts("--query", BOTH, "--skew=inf")).containsExactly("held inf");
+    assertThat(Ran.cutcheck("cuts", run).out())
+        .isEqualTo(Ran.cutcheck("cuts", run, "--skew=4.5").out());
+    assertThat(Ran.cutcheck("cuts", run, "--skew=inf").out().strip()).isEqualTo("9");
+
+    String json = Ran.cutcheck("check", run, "--suite", suite, "--json", "--proofs").out();
+    Path report = Files.writeString(out.resolve("report.json"), json);
+    assertThat(Ran.cutcheck("verify", run, report, "--strict").exit()).isZero();
+    assertThat(Ran.cutcheck("verify", run, report, "--strict", "--suite", suite).exit()).isZero();
+    stateSkew("9");
+    assertThat(Ran.cutcheck("verify", run, report, "--suite", suite).exit()).isOne();
+  }
+
+  @Test
+  void aManifestsIsANumberThatTheLogsAllow() throws IOException {
+    for (String bad : List.of("-1", "\"5\"", "null", "1e999999999", "1,\"skew\":1")) {
+      stateSkew(bad);
+      assertThat(Ran.cutcheck("check", run, "--query", BOTH, "--json").out())
+          .contains("malformed", "skew");
+    }
+    stateSkew("0.5");
+    assertThat(verdicts("--query", BOTH)).containsExactly("invalid 0.5");
+  }
+
+  private void stateSkew(String skew) throws IOException {
+    Files.writeString(
+        run.resolve("manifest.json"), "{\"processes\":{\"a\":2,\"b\":2},\"skew\":" + skew + "}");
+  }
+
+  private List<String> verdicts(Object... options) throws IOException {
+    Ran ran =
+        Ran.cutcheck(
+            Stream.concat(Stream.of("check", run, "--json"), Stream.of(options)).toArray());
+    return Report.parse(ran.out().getBytes(StandardCharsets.UTF_8)).verdicts().stream()
+        .map(verdict -> verdict.status().word() + " " + verdict.skew())
+        .toList();
   }
 
   @Test

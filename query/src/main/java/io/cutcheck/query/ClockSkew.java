@@ -1,5 +1,7 @@
 package io.cutcheck.query;
 
+import io.cutcheck.trace.SkewBound;
+import io.cutcheck.trace.Trace;
 import java.math.BigDecimal;
 import java.util.Optional;
 
@@ -8,28 +10,20 @@ import java.util.Optional;
  * also precedes event f when ts(e) + bound is less than ts(f).
  *
  * @param bound exact and not negative; empty for {@code inf}, under which clocks order nothing
+ * @param isStated whether a query, a command line or a suite has set it, be it to {@code inf}
  */
-public record ClockSkew(Optional<BigDecimal> bound) {
-  public static final ClockSkew UNBOUNDED = new ClockSkew(Optional.empty());
+public record ClockSkew(Optional<BigDecimal> bound, boolean isStated) {
+  public static final ClockSkew UNBOUNDED = new ClockSkew(Optional.empty(), true);
 
-  /** Keeps exact sums small: 1e999999999 + 1 has a billion digits. */
-  private static final int MOST_DIGITS = 400;
-
-  private static final String ADVICE =
-      "skew must be a number that is not negative, in the unit of ts, or inf";
+  /** Leaves it to each run's manifest. Until that is known it orders nothing. */
+  public static final ClockSkew UNSTATED = new ClockSkew(Optional.empty(), false);
 
   public ClockSkew {
-    bound = bound.map(BigDecimal::stripTrailingZeros);
-    if (bound.filter(value -> value.signum() < 0).isPresent()) {
-      throw new IllegalArgumentException(ADVICE);
-    }
-    if (bound.filter(value -> Math.abs((long) value.scale()) > MOST_DIGITS).isPresent()) {
-      throw new IllegalArgumentException("skew must lie between 1e-400 and 1e400, or be 0 or inf");
-    }
+    bound = bound.map(SkewBound::checked);
   }
 
   public static ClockSkew of(BigDecimal bound) {
-    return new ClockSkew(Optional.of(bound));
+    return new ClockSkew(Optional.of(bound), true);
   }
 
   /**
@@ -38,21 +32,21 @@ public record ClockSkew(Optional<BigDecimal> bound) {
    * @throws IllegalArgumentException with advice for the user, if it is neither or is negative
    */
   public static ClockSkew parse(String text) {
-    if (text.equals("inf") || text.equals("+inf")) {
-      return UNBOUNDED;
-    }
-    if (text.length() > 2 * MOST_DIGITS + 2) {
-      throw new IllegalArgumentException("skew has too many digits");
-    }
-    try {
-      return of(new BigDecimal(text));
-    } catch (NumberFormatException | ArithmeticException e) {
-      throw new IllegalArgumentException(ADVICE, e);
-    }
+    return text.equals("inf") || text.equals("+inf") ? UNBOUNDED : of(SkewBound.parse(text));
+  }
+
+  /** The one that counts in this run. */
+  public ClockSkew in(Trace run) {
+    return isStated ? this : new ClockSkew(run.statedSkew(), true);
   }
 
   public boolean isBounded() {
     return bound.isPresent();
+  }
+
+  /** As a float, since TOML's integers end at 64 bits. */
+  public String toToml() {
+    return isBounded() ? this + "e0" : toString();
   }
 
   /** As {@link #parse} reads it. Equal bounds have equal texts. */

@@ -1,5 +1,6 @@
 package io.cutcheck.query;
 
+import io.cutcheck.trace.Trace;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,7 @@ public record Question(
         OptionalLong.empty(),
         Map.of(),
         Set.of(),
-        ClockSkew.UNBOUNDED,
+        ClockSkew.UNSTATED,
         Notes.NONE);
   }
 
@@ -94,6 +95,11 @@ public record Question(
 
   public Question withUnset(Map<String, UnsetType> newUnset) {
     return new Question(name, query, expect, budget, newUnset, unseen, skew, notes);
+  }
+
+  /** As it is asked of this run, whose own bound on skew counts where no other is set. */
+  public Question on(Trace run) {
+    return skew.isStated() ? this : withSkew(skew.in(run));
   }
 
   public Question withSkew(ClockSkew newSkew) {

@@ -75,7 +75,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
       unseen.addAll(strings("unseen"));
     }
     return new Question(
-        name, query, expect(query), budget(), unset, unseen, ClockSkew.UNBOUNDED, notes(query));
+        name, query, expect(query), budget(), unset, unseen, ClockSkew.UNSTATED, notes(query));
   }
 
   /** The nearest setting: the table's, the command line's or its file's. */

@@ -65,11 +65,9 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
       set(toml, "unseen", question.unseen().stream().sorted().toList());
     }
     question.budget().ifPresent(steps -> set(toml, "budget", steps));
-    // As a float, since TOML's integers end at 64 bits.
-    question
-        .skew()
-        .bound()
-        .ifPresent(bound -> toml.append("skew = " + bound.toPlainString() + "e0\n"));
+    if (question.skew().isStated()) {
+      toml.append("skew = " + question.skew().toToml() + "\n");
+    }
     new TreeMap<>(UnsetParameters.declared(question))
         .forEach(
             (name, type) ->

@@ -134,7 +134,7 @@ public final class SuiteReader {
     QuestionTable table = entry.table();
     Question question = resolved(table.question(shared), shared);
     parts += table.parts(question);
-    return question.withSkew(table.skew(overrides.skew()).orElse(ClockSkew.UNBOUNDED));
+    return question.withSkew(table.skew(overrides.skew()).orElse(ClockSkew.UNSTATED));
   }
 
   private Question resolved(Question question, Definitions shared) {

@@ -32,6 +32,7 @@ public record Verdict(
   private static final String EXPANDED = "expanded";
 
   public Verdict {
+    skew = skew.isStated() ? skew : ClockSkew.UNBOUNDED;
     warnings = List.copyOf(warnings);
     details =
         details.size() < 2

@@ -9,7 +9,10 @@ import io.cutcheck.cli.Api.Answer;
 import io.cutcheck.generate.Damage;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -313,6 +316,69 @@ class HttpApiTest {
         .isEqualTo(two.header("Location"));
     for (String bad : List.of("-1", "true", "[1]", "1e999999999")) {
       a.post(path, body.formatted(bad)).is(422);
+    }
+  }
+
+  @Test
+  void aManifestsSkewCountsAndIsPartOfWhatTheRunIs() throws Exception {
+    Path logs = Files.createDirectory(folder.resolve("stated"));
+    Files.writeString(
+        logs.resolve("a.jsonl"),
+        "{\"ts\":0,\"set\":{\"on\":true}}\n{\"ts\":1,\"set\":{\"on\":false}}");
+    Files.writeString(logs.resolve("b.jsonl"), "{\"ts\":3,\"set\":{\"on\":true}}");
+    String query = "possibly all(p.on for p in procs)";
+    Path suite = Files.writeString(folder.resolve("stated.toml"), "[q]\nquery = '" + query + "'");
+
+    a.put("/v1/runs/stated", withSkew(logs, ",\"skew\":1.5")).is(201);
+    b.put("/v1/runs/stated", withSkew(logs, ",\"skew\":2")).is(409);
+    b.put("/v1/runs/stated", withSkew(logs, "")).is(409);
+    b.put("/v1/runs/stated", withSkew(logs, ",\"skew\":15.0e-1")).is(200);
+    for (String option : List.of("--json", "--skew=inf")) {
+      Ran submitted =
+          Ran.cutcheck(
+              "submit", logs, "--suite", suite, "--wait", "--server", cluster.servers(), option);
+      assertThat(submitted.exit()).as(submitted.err()).isEqualTo("--json".equals(option) ? 0 : 1);
+    }
+    String path = "/v1/runs/stated/queries?wait=100";
+    String body = "{\"query\": \"" + query + "\"%s}";
+    assertThat(status(c.post(path, body.formatted("")))).isEqualTo("never_held");
+    assertThat(status(c.post(path, body.formatted(", \"skew\": \"inf\"")))).isEqualTo("held");
+  }
+
+  private static byte[] withSkew(Path logs, String skew) throws Exception {
+    Files.writeString(
+        logs.resolve("manifest.json"), "{\"processes\":{\"a\":2,\"b\":1}" + skew + "}");
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.of(logs), tar);
+    return tar.toByteArray();
+  }
+
+  @Test
+  void submitRejectsAndIgnoresOtherFilesAsCheckDoes() throws Exception {
+    Path suite = Files.writeString(folder.resolve("dumps.toml"), "[q]\nquery = 'possibly false'");
+    Path night = Files.createDirectory(folder.resolve("dumps"));
+    for (String run : List.of("dump-1", "dump-2", "dump-3")) {
+      Path logs = Files.createDirectory(night.resolve(run));
+      Files.writeString(logs.resolve("a.jsonl"), "{\"label\":\"" + run + "\"}\n{\"end\":1}");
+      Files.write(logs.resolve("core"), new byte[1 << 20]);
+    }
+    Path tar = night.resolve("dump-4.tar");
+    try (var out = Files.newOutputStream(tar)) {
+      Traces.writeTar(RunSource.of(night.resolve("dump-3")), out);
+    }
+    List<Path> runs = List.of(night.resolve("dump-1"), night.resolve("dump-2"), tar);
+
+    for (String glob : List.of("*.png", "core")) {
+      var words = new ArrayList<Object>(runs);
+      words.addAll(List.of("--suite", suite, "--json", "--strict", "--ignore", glob));
+      words.addFirst("check");
+      Ran checked = Ran.cutcheck(words.toArray());
+      words.set(0, "submit");
+      words.addAll(List.of("--wait", "--batch", "dumps", "--server", cluster.servers()));
+      Ran submitted = Ran.cutcheck(words.toArray());
+
+      assertThat(submitted.exit()).isEqualTo(checked.exit()).isEqualTo("core".equals(glob) ? 0 : 2);
+      assertThat(reports(submitted)).hasSize(3).isEqualTo(reports(checked));
     }
   }
 

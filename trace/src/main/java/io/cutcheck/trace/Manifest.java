@@ -2,15 +2,22 @@ package io.cutcheck.trace;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The processes that a run should have, each with its number of events, and the run's tags. */
-record Manifest(SortedMap<String, Long> events, Map<String, String> tags) {
+/**
+ * The processes that a run should have, each with its number of events, and the run's tags.
+ *
+ * @param skew the run's own bound on clock skew, without trailing zeros
+ */
+record Manifest(
+    SortedMap<String, Long> events, Map<String, String> tags, Optional<BigDecimal> skew) {
   static final String FILE = "manifest.json";
 
   static Manifest read(Archive.Entry entry, Limits limits) throws IOException, RejectedRun {
@@ -40,15 +47,18 @@ record Manifest(SortedMap<String, Long> events, Map<String, String> tags) {
     json.start(line, 0);
     SortedMap<String, Long> events = null;
     Map<String, String> tags = null;
+    BigDecimal skew = null;
     BadLogException keys =
         BadLogException.malformed(
-            "a manifest has the key \"processes\", and perhaps \"tags\", once each");
+            "a manifest has the key \"processes\", and perhaps \"tags\" and \"skew\", once each");
     for (boolean more = json.openObject("the manifest"); more; more = json.more('}')) {
       String key = json.key().toString();
       if (key.equals("processes") && events == null) {
         events = processes(json);
       } else if (key.equals("tags") && tags == null) {
         tags = tags(json);
+      } else if (key.equals("skew") && skew == null) {
+        skew = skew(json, line);
       } else {
         throw keys;
       }
@@ -57,7 +67,18 @@ record Manifest(SortedMap<String, Long> events, Map<String, String> tags) {
       throw keys;
     }
     json.endLine();
-    return new Manifest(events, tags == null ? Map.of() : tags);
+    return new Manifest(events, tags == null ? Map.of() : tags, Optional.ofNullable(skew));
+  }
+
+  private static BigDecimal skew(JsonCursor json, byte[] line) {
+    json.peek();
+    int start = json.position();
+    json.skipNumber("\"skew\"");
+    try {
+      return SkewBound.parse(ByteWords.decode(line, start, json.position() - start));
+    } catch (IllegalArgumentException e) {
+      throw BadLogException.malformed(e.getMessage());
+    }
   }
 
   private static Map<String, String> tags(JsonCursor json) {

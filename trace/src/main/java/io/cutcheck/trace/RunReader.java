@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -64,7 +65,7 @@ final class RunReader {
     }
     try {
       return new TraceAssembler(partsOf(groups), logs, files.heapCheck)
-          .assemble(tasks, sealed, warnings);
+          .assemble(tasks, sealed, Optional.ofNullable(manifest).flatMap(Manifest::skew), warnings);
     } catch (BadLogException tooMuchText) {
       throw new RejectedRun(List.of(tooMuchText.at(null, 0)));
     }

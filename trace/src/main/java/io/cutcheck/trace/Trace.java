@@ -28,6 +28,7 @@ public final class Trace {
   private final Strings strings;
   private final LineNumbers lineNumbers;
   private final boolean sealed;
+  private final Optional<BigDecimal> statedSkew;
   private final List<String> warnings;
   private final long readingBytes;
   private final Optional<TickedOrder> ticked;
@@ -47,6 +48,7 @@ public final class Trace {
       Strings strings,
       LineNumbers lineNumbers,
       boolean sealed,
+      Optional<BigDecimal> statedSkew,
       List<String> warnings,
       long readingBytes) {
     this.processNames = List.copyOf(processNames);
@@ -62,6 +64,7 @@ public final class Trace {
     this.strings = strings;
     this.lineNumbers = lineNumbers;
     this.sealed = sealed;
+    this.statedSkew = statedSkew;
     this.warnings = List.copyOf(warnings);
     this.readingBytes = readingBytes;
     this.ticked = Optional.empty();
@@ -81,6 +84,7 @@ public final class Trace {
     this.strings = plain.strings;
     this.lineNumbers = plain.lineNumbers;
     this.sealed = plain.sealed;
+    this.statedSkew = plain.statedSkew;
     this.warnings = plain.warnings;
     this.readingBytes = plain.readingBytes;
     this.ticked = Optional.of(ticked);
@@ -93,6 +97,11 @@ public final class Trace {
    */
   public Trace withSkew(BigDecimal skew) {
     return new Trace(this, new TickedOrder(this, new ClockTicks(this, skew)));
+  }
+
+  /** The bound on clock skew in the run's manifest. It is no part of this trace's order. */
+  public Optional<BigDecimal> statedSkew() {
+    return statedSkew;
   }
 
   /** The order with its ticks, if this trace came from {@link #withSkew}. */

@@ -1,9 +1,11 @@
 package io.cutcheck.trace;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,7 +48,9 @@ final class TraceAssembler {
     events = new Events(firstEvent);
   }
 
-  Trace assemble(ParallelTasks tasks, boolean sealed, List<String> warnings) throws RejectedRun {
+  Trace assemble(
+      ParallelTasks tasks, boolean sealed, Optional<BigDecimal> skew, List<String> warnings)
+      throws RejectedRun {
     List<String> processNames = logs.stream().map(RunFiles.Log::process).toList();
     var lineNumbers =
         new LineNumbers(
@@ -88,6 +92,7 @@ final class TraceAssembler {
         strings,
         lineNumbers,
         sealed,
+        skew,
         allWarnings,
         parts.stream().mapToLong(part -> part.memory.spent()).sum());
   }

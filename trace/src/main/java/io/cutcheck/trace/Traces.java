@@ -3,8 +3,10 @@ package io.cutcheck.trace;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads runs. An {@link IOException} always means that this machine failed to read, and a {@link
@@ -33,13 +35,18 @@ public final class Traces {
   }
 
   /**
-   * SHA-256, in hex, of the process names and the logs' decompressed bytes. Two runs have the same
-   * digest if they have the same logs, however those are packed. The logs are not parsed.
+   * SHA-256, in hex, of the process names, the logs' decompressed bytes and the manifest's skew.
+   * Two runs have the same digest if they have the same logs, however those are packed. The logs
+   * are not parsed.
    */
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits);
         var input = files.newInput()) {
-      return LogDigest.of(files.logs(), input, limits);
+      Optional<BigDecimal> skew =
+          files.manifest() == null
+              ? Optional.empty()
+              : Manifest.read(files.manifest(), limits).skew();
+      return LogDigest.of(files.logs(), skew, input, limits);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -34,6 +34,7 @@ final class QueryValidator {
   private static final List<String> EVIDENCE =
       List.of(Verifier.PROOF, Verifier.BINDINGS, "certified", "reason");
 
+  private final Trace trace;
   private final Fitter fitter;
   private final Verifier verifier;
   private final Optional<Suite> suite;
@@ -49,6 +50,7 @@ final class QueryValidator {
     this.engine = engine;
     this.verifier = verifier;
     this.isOfThisEngine = isOfThisEngine;
+    this.trace = trace;
     this.fitter = new Fitter(trace);
     this.suite = suite;
   }
@@ -57,7 +59,7 @@ final class QueryValidator {
   Optional<Finding> objection(Verdict verdict) {
     Optional<Question> asked = askedIn(suite, verdict);
     if (suite.isPresent()) {
-      Optional<String> difference = difference(asked, verdict);
+      Optional<String> difference = difference(asked.map(it -> it.on(trace)), verdict);
       if (difference.isPresent()) {
         return difference.map(Finding::refused);
       }
@@ -155,7 +157,8 @@ final class QueryValidator {
         || !question.query().written().equals(verdict.query())) {
       return Optional.of("the suite does not ask this question");
     }
-    if (!question.skew().equals(verdict.skew())) {
+    // A cluster writes a verdict that is not final without a look at the manifest.
+    if (verdict.status().isFinal() && !question.skew().equals(verdict.skew())) {
       return Optional.of(
           "it is for skew = %s, but the suite asks with %s (if check was given --skew, repeat it)"
               .formatted(verdict.skew(), question.skew()));

@@ -90,7 +90,7 @@ public final class Diagnoser {
     startNanos = System.nanoTime();
     patient = withMargin;
     try {
-      return findOut(UnsetKeys.resolved(question, new Run(trace)), status, withMargin);
+      return findOut(UnsetKeys.resolved(question.on(trace), new Run(trace)), status, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));
     } catch (CancellationException e) {

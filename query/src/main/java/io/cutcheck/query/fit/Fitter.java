@@ -49,7 +49,8 @@ public final class Fitter {
   }
 
   /** The same, and with the warnings that take an engine. */
-  public Fit fit(Question question, Decider engine, SafePoint safePoint) {
+  public Fit fit(Question asked, Decider engine, SafePoint safePoint) {
+    Question question = asked.on(trace);
     var schema = new RunSchema(trace, question.unset(), question.unseen());
     return fit(question.query(), schema, question.skew(), engine, safePoint);
   }

@@ -44,8 +44,8 @@ export function queryBox({ run, batch, whole, query = '', skew = '', signal }) {
     placeholder: 'Ask something, as in: possibly count(p.holds_lease for p in procs) >= 2',
   }, query);
   const bound = html('input.skew', {
-    type: 'number', min: 0, step: 'any', value: skew, placeholder: 'any skew',
-    'aria-label': 'Bound on clock skew', title: 'A bound on clock skew, in the unit of ts', oninput: onChange,
+    type: 'number', min: 0, step: 'any', value: skew, placeholder: 'clock skew',
+    'aria-label': 'Bound on clock skew', title: 'A bound on clock skew, in the unit of ts. Without one, that of the manifest counts, if any', oninput: onChange,
   });
   const question = (text) => ({ query: text, ...(bound.value && { skew: bound.value }) });
   let timer;

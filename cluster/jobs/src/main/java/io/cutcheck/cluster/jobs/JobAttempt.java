@@ -150,7 +150,7 @@ final class JobAttempt {
     synchronized (this) {
       begun.set(at);
     }
-    Question question = recorded.toAsk(at, suite.questions().get(at));
+    Question question = recorded.toAsk(at, suite.questions().get(at)).on(trace);
     long memory = TraceLoader.memoryToSuspend(run, suite, question);
     var turns =
         new QuestionTurns(

@@ -63,7 +63,7 @@ record AdHocQuestion(Question question, String toml) {
 
   private static ClockSkew skewOf(JsonNode value) {
     try {
-      return value == null ? ClockSkew.UNBOUNDED : ClockSkew.parse(value.asText());
+      return value == null ? ClockSkew.UNSTATED : ClockSkew.parse(value.asText());
     } catch (IllegalArgumentException e) {
       throw new HttpProblem(422, e.getMessage());
     }
@@ -72,10 +72,9 @@ record AdHocQuestion(Question question, String toml) {
   private static String toToml(Map<String, ?> keys, ClockSkew skew) {
     String toml;
     try {
-      // The skew is written as a float, since TOML's integers end at 64 bits.
       toml =
           TOML.writeValueAsString(Map.of("query", keys))
-              + (skew.isBounded() ? "query.skew = " + skew + "e0\n" : "");
+              + (skew.isStated() ? "query.skew = " + skew.toToml() + "\n" : "");
     } catch (IOException | RuntimeException e) {
       throw new HttpProblem(
           422,
