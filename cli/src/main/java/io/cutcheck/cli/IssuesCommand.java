@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "issues",
-    description = "List a suite's issues over all the nights kept, or show, mute or merge one.",
+    description =
+        "List a suite's issues over all the nights kept, or show, resolve, mute or merge one.",
     customSynopsis = "cutcheck issues SUITE --server URL[,URL...] [OPTIONS]",
     sortOptions = false,
     footerHeading = "%nExample:%n",
@@ -39,12 +40,29 @@ final class IssuesCommand extends ClientCommand {
   @Option(names = "--note", paramLabel = "TEXT", description = "With --mute or --merge: why.")
   private String note;
 
+  @Option(
+      names = "--any-cause",
+      description = "With --mute: mute every failure of its questions, up to their rate.")
+  private boolean anyCause;
+
+  @Option(
+      names = "--line",
+      paramLabel = "NAME",
+      description = "With --resolve: the one line that has the fix. By default, every line.")
+  private String line;
+
   private static final class Change {
     @Option(
         names = "--show",
         paramLabel = "ID",
         description = "Name its last good and first bad night, and its failing runs.")
     private String show;
+
+    @Option(
+        names = "--resolve",
+        paramLabel = "ID",
+        description = "Say that it is fixed: one run with it then fails the gate. This unmutes it.")
+    private String resolve;
 
     @Option(
         names = "--mute",
@@ -69,13 +87,20 @@ final class IssuesCommand extends ClientCommand {
       throw new UsageError(
           "cutcheck: --merge and --into go together, and --note with those or --mute");
     }
+    if (anyCause && change.mute == null || line != null && change.resolve == null) {
+      throw new UsageError("cutcheck: --any-cause goes with --mute, and --line with --resolve");
+    }
     if (change.show != null) {
       JsonNode origin = cluster.issueOrigin(suite, change.show);
       IssueOriginText.lines(HttpJson.MAPPER.treeToValue(origin, IssueOrigin.class))
           .forEach(out::println);
       return;
     }
-    if (change.mute != null || change.unmute != null) {
+    if (change.resolve != null) {
+      cluster.resolve(suite, change.resolve, line);
+    } else if (anyCause) {
+      cluster.muteAnyCause(suite, change.mute, note);
+    } else if (change.mute != null || change.unmute != null) {
       cluster.setMuted(
           suite, change.mute == null ? change.unmute : change.mute, change.mute != null, note);
     } else if (change.merge != null || change.unmerge != null) {
@@ -111,11 +136,21 @@ final class IssuesCommand extends ClientCommand {
     return issue.path("owners").valueStream().map(JsonNode::asText).toList();
   }
 
+  /** What the state, which goes by the latest batches, does not tell. */
+  private static String standing(JsonNode issue) {
+    List<String> lines = issue.path("open_on").valueStream().map(JsonNode::asText).toList();
+    return (issue.path("any_cause").asBoolean() ? " (muted for any cause)" : "")
+        + (issue.path("resolved").asBoolean() ? " (resolved)" : "")
+        + (lines.isEmpty() || issue.path("runs").asInt() > 0
+            ? ""
+            : " (still open on " + String.join(", ", lines) + ")");
+  }
+
   /** As in {@code 1f0c9a33 new, in 4 runs (mon to mon): vote_once, as in seed-7: "restart" ...}. */
   static String line(JsonNode issue) {
     JsonNode lead = issue.path("symptoms").path(0);
     return TextFormat.printable(
-        "%s %s%s%s%s, in %s (%s to %s): %s%s, as in %s: %s%s"
+        "%s %s%s%s%s, in %s (%s to %s): %s%s, as in %s: %s%s%s"
             .formatted(
                 issue.path("id").asText(),
                 issue.path("state").asText(),
@@ -131,6 +166,7 @@ final class IssuesCommand extends ClientCommand {
                 owners(issue).isEmpty() ? "" : " (owner: " + String.join(", ", owners(issue)) + ")",
                 lead.path("run").asText(),
                 lead.path("key").asText(),
+                standing(issue),
                 issue.hasNonNull("note") ? " [" + issue.get("note").asText() + "]" : ""));
   }
 }

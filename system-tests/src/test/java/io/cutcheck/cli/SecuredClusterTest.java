@@ -87,6 +87,7 @@ class SecuredClusterTest {
     "PUT, /v1/batches/b/checks/x, WRITE",
     "DELETE, /v1/runs/r, WRITE",
     "GET, /v1/suites/x/issues, READ",
+    "PUT, /v1/suites/x/issues/i/resolve, WRITE",
     "PUT, /v1/suites/x/issues/i/mute, WRITE",
     "POST, /admin/init, ADMIN",
     "POST, /admin/rebuild, ADMIN",

@@ -18,6 +18,10 @@ import java.util.List;
  * @param symptoms the commonest of the last night first
  * @param nights the oldest first
  * @param merged the issues that a person has merged into this one
+ * @param openOn the lines on which it is open. In a digest that is as of before the batch
+ * @param resolved whether a person has closed it, and no line has it open
+ * @param anyCause whether its mute covers every failure of its questions
+ * @param allowance in a digest, what excuses it there; else null
  */
 public record Issue(
     String id,
@@ -33,7 +37,11 @@ public record Issue(
     String lastSeen,
     List<Symptom> symptoms,
     List<Night> nights,
-    List<Merged> merged) {
+    List<Merged> merged,
+    List<String> openOn,
+    boolean resolved,
+    boolean anyCause,
+    Allowance allowance) {
   /** The most urgent first. */
   public static final List<String> STATES = List.of("new", "back", "ongoing", "gone");
 
@@ -60,8 +68,51 @@ public record Issue(
         lastSeen,
         symptoms,
         nights,
-        merged);
+        merged,
+        openOn,
+        resolved,
+        anyCause,
+        allowance);
   }
+
+  /** As a list of issues has it, which is of no one line. */
+  public Issue onLines(List<String> open, boolean isResolved) {
+    return new Issue(
+        id,
+        state,
+        escalating,
+        alarming,
+        muted,
+        note,
+        mutedBy,
+        owners,
+        runs,
+        firstSeen,
+        lastSeen,
+        symptoms,
+        nights,
+        merged,
+        open,
+        isResolved,
+        anyCause,
+        null);
+  }
+
+  /**
+   * The rate to which the commonest of an issue's fingerprints is held: {@code failed} of so many
+   * runs.
+   *
+   * @param leastNoticedRuns the fewest of this batch's runs in which it fails the gate; null if not
+   *     even all of them would
+   * @param leastNoticedRate the same, as a share of the runs
+   */
+  public record Allowance(
+      String question,
+      String key,
+      int failed,
+      int runs,
+      Integer leastNoticedRuns,
+      Double leastNoticedRate) {}
 
   /**
    * One fingerprint.

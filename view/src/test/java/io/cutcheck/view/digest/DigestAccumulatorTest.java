@@ -128,7 +128,11 @@ class DigestAccumulatorTest {
             "b",
             List.of(symptom),
             List.of(),
-            List.of());
+            List.of(),
+            List.of(),
+            false,
+            false,
+            null);
     BatchDigest digest =
         accumulator.digest("b", "s").judged(null, null, null, List.of(issue), Fingerprint::id);
 

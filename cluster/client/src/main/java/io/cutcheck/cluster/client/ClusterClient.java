@@ -313,6 +313,18 @@ public final class ClusterClient implements AutoCloseable {
     triage(suite, issue, "mute", muted ? JSON.createObjectNode().put("note", note) : null);
   }
 
+  /** Mutes every failure of the issue's questions. The note may be null. */
+  public void muteAnyCause(String suite, String issue, String note)
+      throws IOException, InterruptedException {
+    triage(suite, issue, "mute", JSON.createObjectNode().put("note", note).put("any_cause", true));
+  }
+
+  /** Closes the issue on that line or, if that is null, on every line. */
+  public void resolve(String suite, String issue, String line)
+      throws IOException, InterruptedException {
+    triage(suite, issue, "resolve", JSON.createObjectNode().put("line", line));
+  }
+
   /** Merges the issue into another or, if that is null, takes it out again. */
   public void setMerged(String suite, String issue, String into, String note)
       throws IOException, InterruptedException {

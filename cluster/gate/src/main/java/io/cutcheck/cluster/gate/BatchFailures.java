@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.Rate;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import java.util.ArrayList;
@@ -36,10 +38,15 @@ record BatchFailures(
     return asked.containsKey(question) && asked.get(question).wording().equals(wording);
   }
 
-  /** Of some fingerprints of one question together. */
-  Rate rate(List<Fingerprint> prints) {
-    int failed = runs.runsOf(prints).cardinality();
-    return new Rate(failed, Math.max(failed, asked.get(prints.getFirst().question()).decided()));
+  /** Of a question that it was asked. */
+  Bug bugOf(Fingerprint print) {
+    return new Bug(print.question(), asked.get(print.question()).wording(), print.key());
+  }
+
+  /** Of some bugs of one question together. */
+  Rate rate(List<Bug> bugs) {
+    int failed = runs.runsOf(bugs.stream().map(LineBugs::fingerprint).toList()).cardinality();
+    return new Rate(failed, Math.max(failed, asked.get(bugs.getFirst().question()).decided()));
   }
 
   /** Its record, as if a gate had failed on all its failures. */

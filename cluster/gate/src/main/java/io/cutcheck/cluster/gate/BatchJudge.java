@@ -57,7 +57,7 @@ final class BatchJudge {
     boolean isWhole = BatchSize.isWhole(counted.row(), runs, usual.stream());
     BatchFailures tonight = isWhole ? counted.failures() : counted.failures().cutShort();
     var used = new Baseline(baseline.line(), baseline.base(), since.map(Night::batch).orElse(null));
-    Gate gate = Gate.of(tonight, line.line(baseline.nightsOf()), since, known);
+    Gate gate = Gate.of(tonight, line.line(), since, known);
     BatchDigest counts = shortfall.isEmpty() ? counted.digest() : counted.digest().cutShort();
     List<Issue> issues =
         QuestionOwners.of(counted.digest()).assign(gate.answer().issues(), gate.answer());

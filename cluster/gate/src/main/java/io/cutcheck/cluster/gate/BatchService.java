@@ -218,9 +218,7 @@ public final class BatchService {
     if (found.head() != null && found.head().row().id() == night.batchId()) {
       requireOwn(found, bare, night);
       String line = found.head().row().declared().line();
-      ReadRecords.Records records = catalog.read(new ReadRecords(bare, line, night.batchId()));
-      var mutes = records.line(line).unstored(records.issues(), night);
-      recorded = catalog.execute(new RecordNight(call, bare, night, mutes));
+      recorded = new NightRecorder(catalog, bare, line).record(call, night);
     }
     if (recorded == null) {
       throw new GateProblem(409, "the batch " + batch + " has no line, or has been deleted since");

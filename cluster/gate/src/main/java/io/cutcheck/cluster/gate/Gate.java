@@ -17,16 +17,16 @@ record Gate(BatchFailures tonight, NightComparison answer, NightComparison byLin
    */
   static Gate of(
       BatchFailures tonight, RecordedLine line, Optional<Night> since, KnownIssues known) {
-    var mutes = new LineMutes(tonight, known, line);
-    var byLine = new NightComparison(tonight, line.nights(), tonight::asks, known, mutes);
+    var bugs = new LineBugs(line, known);
+    var mutes = new LineMutes(known, line, bugs);
+    var byLine = new NightComparison(tonight, line, bugs, mutes, known);
+    if (since.isEmpty()) {
+      return new Gate(tonight, byLine, byLine);
+    }
+    RecordedLine other = RecordedLine.of(List.of(vouchedFor(since.get())));
     return new Gate(
         tonight,
-        since
-            .map(
-                other ->
-                    new NightComparison(
-                        tonight, List.of(vouchedFor(other)), tonight::asks, known, mutes))
-            .orElse(byLine),
+        new NightComparison(tonight, other, new LineBugs(other, known), mutes, known),
         byLine);
   }
 

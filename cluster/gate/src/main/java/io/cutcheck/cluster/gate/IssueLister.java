@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.NightComparison.Marks;
@@ -29,9 +28,6 @@ import java.util.stream.Collectors;
  */
 final class IssueLister {
   private static final long CACHED_BYTES = 24 << 20;
-
-  /** The one wording of every question here. */
-  private static final String ANY = "";
 
   private record Key(long batchId, long changed, List<BatchHead.Version> versions) {}
 
@@ -96,50 +92,45 @@ final class IssueLister {
     for (BatchHead head : heads) {
       lines.compute(head.row().name(), (_, _) -> head.row().declared().line());
       Failed failed = failures(head, suite);
-      versions.addAll(failed.byVersion);
+      failed.byVersion.forEach(it -> versions.add(head.shortfall() == null ? it : it.cutShort()));
       joined.add(head.shortfall() == null ? failed.joined : failed.joined.cutShort());
     }
-    List<Night> earlier = replay(joined.subList(0, joined.size() - 1), known);
-    var all =
-        new NightComparison(
-            joined.getLast(),
-            earlier,
-            (_, _) -> true,
-            known,
-            new LineMutes(joined.getLast(), known, new RecordedLine(null, List.of(), List.of())));
+    NightComparison all = compare(joined, known);
     List<String> questions =
         all.members().values().stream()
             .flatMap(List::stream)
             .map(Fingerprint::question)
             .distinct()
             .toList();
-    // A keeper of 3.0 does not know that query.
     var ofLines =
         new IssueNights.OfLines(
             lines,
-            records.formatLevel() < FormatLevel.SECOND
-                ? IssueNights.OfLines.NONE.recorded()
-                : catalog.readRecent(
-                    new ReadUnended(suite, questions, readable, heads.getLast().row().id())));
+            catalog.readRecent(
+                new ReadUnended(suite, questions, readable, heads.getLast().row().id())));
+    List<Issue> issues =
+        QuestionOwners.ofLatest(suite, heads, suites, all)
+            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), ofLines), all);
     return new Listing(
         known,
         all,
-        QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), ofLines), all),
+        LineStates.read(catalog, suite, heads, known).addTo(issues, all),
         versions,
         heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
         joined.stream().mapToInt(batch -> batch.runs().unread()).sum());
   }
 
-  /** The nights that there would be if each batch had been gated. */
-  private static List<Night> replay(List<BatchFailures> batches, KnownIssues known) {
+  /** The last of the batches, with the nights that there would be if each had been gated. */
+  private static NightComparison compare(List<BatchFailures> batches, KnownIssues known) {
     var sorter = new IssueSorter(known);
     var nights = new ArrayList<Night>();
-    for (BatchFailures batch : batches) {
+    for (BatchFailures batch : batches.subList(0, batches.size() - 1)) {
       sorter.sort(batch.runs());
-      nights.add(batch.reportedWhole(sorter::issueOf));
+      nights.add(batch.reportedWhole(sorter::issueOf).closing(List.of()));
     }
-    return nights;
+    RecordedLine line = RecordedLine.of(nights);
+    var bugs = new LineBugs(line, known);
+    return new NightComparison(
+        batches.getLast(), line, bugs, new LineMutes(known, line, bugs), known);
   }
 
   /** Without a line or base the gate finds everything new, so then the batches tell the states. */
@@ -195,7 +186,8 @@ final class IssueLister {
     var asked = new TreeMap<String, Night.Asked>();
     for (BatchFailures version : byVersion) {
       for (Night.Asked it : version.asked().values()) {
-        var any = new Night.Asked(it.question(), ANY, it.decided(), it.closed());
+        var any =
+            new Night.Asked(it.question(), NightComparison.ANY_WORDING, it.decided(), it.closed());
         asked.merge(it.question(), any, Night.Asked::plus);
       }
     }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MergeIssue;
 import io.cutcheck.cluster.catalog.gate.MuteIssue;
+import io.cutcheck.cluster.catalog.gate.ResolveIssue;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.IssueLister.Listing;
@@ -22,7 +23,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Lists, mutes and merges a suite's issues. A suite goes by its bare name, and a note may be null.
+ * Lists, resolves, mutes and merges a suite's issues. A suite goes by its bare name, and a note may
+ * be null.
  */
 public final class IssueService {
   /**
@@ -86,18 +88,50 @@ public final class IssueService {
         .orElseThrow(() -> missing(listing, "batch with the issue " + shown + " any more"));
   }
 
+  /**
+   * Closes the fingerprints that it has now, so that one run with any of them fails the gate.
+   *
+   * @param line null for every line
+   */
+  public void resolve(Call call, String suite, String id, String line)
+      throws Unavailable, InterruptedException {
+    Listing listing = lister.list(suite, Prefixes.ANY);
+    String shown = listing.known().shownAs(find(listing, id));
+    Map<String, List<String>> parts = parts(listing, shown);
+    parts.putIfAbsent(shown, List.of());
+    listing
+        .known()
+        .merged()
+        .getOrDefault(shown, List.of())
+        .forEach(it -> parts.putIfAbsent(it.id(), List.of()));
+    if (!catalog.execute(new ResolveIssue(call, suite, shown, parts, line))) {
+      throw GateProblem.notFound("night of %s on the line %.100s".formatted(suite, line));
+    }
+  }
+
   /** Excuses the failures that it has now, at the rates that they have now. */
   public void mute(Call call, String suite, String id, String note)
+      throws Unavailable, InterruptedException {
+    mute(call, suite, id, note, false);
+  }
+
+  /**
+   * @param anyCause whether to excuse every failure of its questions, up to their rate
+   */
+  public void mute(Call call, String suite, String id, String note, boolean anyCause)
       throws Unavailable, InterruptedException {
     Listing listing = lister.list(suite, Prefixes.ANY);
     String shown = listing.known().shownAs(find(listing, id));
     var mute =
         new IssueRow.Mute(
             note,
-            new MuteSurvey(catalog, suite, listing, shown).now(),
+            new MuteSurvey(catalog, suite, listing, shown).now(anyCause),
             null,
-            call.actor().isEmpty() ? null : call.actor());
-    if (mute.failures().isEmpty() && listing.known().mute(shown).isEmpty()) {
+            call.actor().isEmpty() ? null : call.actor(),
+            anyCause);
+    if (mute.failures().isEmpty()
+        && prints(listing, shown).isEmpty()
+        && listing.known().mute(shown).isEmpty()) {
       throw missing(listing, "batch with the issue " + shown + " any more");
     }
     catalog.execute(new MuteIssue(call, suite, shown, parts(listing, shown), mute));

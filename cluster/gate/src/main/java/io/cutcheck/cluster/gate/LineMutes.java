@@ -1,92 +1,84 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.gate.Bug;
+import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
-import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
-import io.cutcheck.cluster.catalog.gate.MuteOnLine;
-import io.cutcheck.view.issues.Fingerprint;
-import java.util.ArrayList;
+import io.cutcheck.cluster.catalog.gate.Rate;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The rates up to which a suite's mutes excuse one batch's failures. */
+/** The allowances that a suite's mutes give on one line, or to a batch that has none. */
 final class LineMutes {
-  /** A half is rounded down, in whichever order the shares were added. */
-  private static final double UNDER_A_HALF = 0.499;
+  private static final Comparator<AllowedRates> LOWEST_FIRST =
+      Comparator.comparing(AllowedRates::lower, Rate.LOWEST_FIRST);
 
-  private final BatchFailures tonight;
-  private final Map<Fingerprint, Rate> rates = new HashMap<>();
-  private final Map<String, List<List<Fingerprint>>> byQuestion = new HashMap<>();
+  private final LineBugs bugs;
+  private final Map<Bug, AllowedRates> allowances = new HashMap<>();
 
-  LineMutes(BatchFailures tonight, KnownIssues known, RecordedLine line) {
-    this.tonight = tonight;
+  /** By a question's name and wording. */
+  private final Map<List<String>, AllowedRates> ofAnyCause = new HashMap<>();
+
+  private final Set<Bug> named = new LinkedHashSet<>();
+
+  LineMutes(KnownIssues known, RecordedLine line, LineBugs bugs) {
+    this.bugs = bugs;
     for (IssueRow issue : known.muted()) {
-      Map<Fingerprint, Rate> its = ratesOf(issue, line);
-      its.keySet().removeIf(print -> !known.isPartOf(issue.id(), print));
-      rates.putAll(its);
-      its.keySet().stream()
-          .collect(Collectors.groupingBy(Fingerprint::question))
+      var lookup = new MuteLookup(line, bugs, issue);
+      lookup
+          .allowances()
           .forEach(
-              (name, all) -> byQuestion.computeIfAbsent(name, _ -> new ArrayList<>()).add(all));
+              (bug, allowance) -> {
+                if (known.isPartOf(issue.id(), LineBugs.fingerprint(bug))) {
+                  named.add(bug);
+                  if (issue.mute().value().anyCause()) {
+                    ofAnyCause.merge(
+                        questionOf(bug), allowance, BinaryOperator.maxBy(LOWEST_FIRST));
+                  } else {
+                    allowances.put(bug, allowance);
+                  }
+                }
+              });
     }
   }
 
-  private Map<Fingerprint, Rate> ratesOf(IssueRow issue, RecordedLine line) {
-    if (!line.ownRates(issue).isEmpty()) {
-      return asked(line.heldRates(issue));
-    }
-    Map<Fingerprint, Rate> general =
-        asked(issue.mute().value().failures().stream().filter(it -> it.line() == null).toList());
-    MuteOnLine ofLine = line.fromNights(issue);
-    if (!ofLine.hadIssue()) {
-      // The issue has reached the line since, and is held to the rate with which it came.
-      asked(ofLine.rates())
-          .forEach(
-              (print, first) -> general.computeIfPresent(print, (_, rate) -> lower(rate, first)));
-      return general;
-    }
-    Map<Fingerprint, Rate> own = asked(ofLine.rates());
-    own.keySet().retainAll(general.keySet());
-    own.replaceAll((print, rate) -> lower(rate, general.get(print)));
-    return own;
+  private static List<String> questionOf(Bug bug) {
+    return List.of(bug.question(), bug.wording());
   }
 
-  private Map<Fingerprint, Rate> asked(List<MutedFailure> failures) {
-    return failures.stream()
-        .filter(it -> tonight.asks(it.question(), it.wording()))
-        .collect(
-            Collectors.toMap(
-                it -> new Fingerprint(it.question(), it.key()),
-                MuteRates::rateOf,
-                LineMutes::lower,
-                HashMap::new));
+  /** Those that the mutes name. A mute of any cause names one for each question. */
+  Stream<Bug> bugs() {
+    return named.stream();
   }
 
-  private static Rate lower(Rate one, Rate other) {
-    return BinaryOperator.minBy(Rate.LOWEST_FIRST).apply(one, other);
+  /** Whether it has an allowance of its own. */
+  boolean has(Bug bug) {
+    return allowances.containsKey(bug);
   }
 
-  boolean has(Fingerprint print) {
-    return rates.containsKey(print);
+  /** The return of a resolved bug is not one of the causes that anybody has meant. */
+  boolean coversAnyCause(Bug bug) {
+    return ofAnyCause(bug).isPresent()
+        && (bugs.state(bug) != BugRecord.State.RESOLVED || named.contains(bug));
   }
 
-  /** Each mute's fingerprints of this question, and then those of all mutes. */
-  List<List<Fingerprint>> of(String question) {
-    var groups = new ArrayList<>(byQuestion.getOrDefault(question, List.of()));
-    groups.add(groups.stream().flatMap(List::stream).toList());
-    return groups;
+  boolean covers(Bug bug) {
+    return has(bug) || coversAnyCause(bug);
   }
 
-  Rate rate(Fingerprint print) {
-    return rates.get(print);
+  /** Of some of one question together, which each have one. */
+  AllowedRates allowance(List<Bug> muted) {
+    return AllowedRates.ofAny(muted.stream().map(allowances::get).toList());
   }
 
-  /** Of some muted failures of one question together. It is as sure as the least sure of them. */
-  Rate rate(List<Fingerprint> prints) {
-    int runs = prints.stream().map(rates::get).mapToInt(Rate::runs).min().orElseThrow();
-    double share = prints.stream().map(rates::get).mapToDouble(Rate::share).sum();
-    return new Rate((int) Math.min(runs, share * runs + UNDER_A_HALF), runs);
+  /** That of all failures of the bug's question together. */
+  Optional<AllowedRates> ofAnyCause(Bug bug) {
+    return Optional.ofNullable(ofAnyCause.get(questionOf(bug)));
   }
 }

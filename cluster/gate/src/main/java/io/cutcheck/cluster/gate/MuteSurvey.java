@@ -2,17 +2,20 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.Rate;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.view.issues.Fingerprint;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -20,33 +23,51 @@ import java.util.stream.Stream;
  * ones, from the batches, for whatever has no line that has had the issue.
  */
 record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, String issue) {
-  /** A row has a limit. {@link LineMutes} works out the rates of any further lines. */
+  /** A row has a limit. {@link MuteLookup} works out the rates of any further lines. */
   private static final int MOST_LINES = 16;
 
   /** To mute an issue again lowers no rate, but drops the failures that have ended. */
-  List<MutedFailure> now() throws Unavailable {
-    List<MutedFailure> old =
-        listing.known().mute(issue).map(IssueRow.Mute::failures).orElse(List.of());
+  List<MutedFailure> now(boolean anyCause) throws Unavailable {
+    Optional<IssueRow> earlier =
+        listing.known().muted().stream()
+            .filter(it -> it.id().equals(issue) && it.mute().value().anyCause() == anyCause)
+            .findFirst();
+    List<MutedFailure> old = earlier.map(it -> it.mute().value().failures()).orElse(List.of());
     List<RecordedLine> lines = lines(old);
     var all = new ArrayList<>(batches(_ -> true));
     lines.forEach(line -> all.addAll(line.nights()));
-    List<MutedFailure> failures = MuteRates.unrated(this::has, all);
-    var rated = new ArrayList<>(renewed(null, general(failures), old));
+    List<MutedFailure> named = MuteRates.unrated(this::has, all);
+    // A mute of any cause keeps the key that it has chosen for a question.
+    List<MutedFailure> keys = Stream.concat(old.stream(), named.stream()).toList();
+    UnaryOperator<List<Night>> counted = anyCause ? it -> MuteRates.asOneCause(keys, it) : it -> it;
+    List<MutedFailure> failures =
+        anyCause ? MuteRates.unrated(_ -> true, counted.apply(all)) : named;
+    List<Night> batches = counted.apply(batches(_ -> true));
+    List<MutedFailure> general =
+        MuteRates.measure(
+            null, failures, counted.apply(batches(batch -> batch.declared().base() == null)));
+    // A pull request counts only if nothing else has the issue.
+    general = general.isEmpty() ? MuteRates.measure(null, failures, batches) : general;
+    var rated =
+        new ArrayList<>(renewed(general, old.stream().filter(it -> it.line() == null).toList()));
     for (RecordedLine line : lines) {
-      List<MutedFailure> own = MuteRates.measure(line.name(), failures, line.nights());
-      List<MutedFailure> before =
-          listing.known().muted().stream()
-              .filter(it -> it.id().equals(issue))
-              .flatMap(it -> line.heldRates(it).stream())
-              .toList();
-      for (MutedFailure it :
-          renewed(line.name(), withRewordings(own, failures, line.nights()), before)) {
-        rated.add(old.contains(it) ? it : MuteRates.withShortBatch(it, line.nights()));
-      }
+      var bugs = new LineBugs(line, listing.known());
+      List<MutedFailure> own =
+          MuteRates.measure(line.name(), failures, counted.apply(line.nights()));
+      rated.addAll(
+          renewed(
+              withRewordings(
+                  anyCause ? own : unresolved(own, bugs), failures, line.nights(), batches),
+              earlier.map(it -> new MuteLookup(line, bugs, it).own()).orElse(List.of())));
     }
-    // A node of 3.0 knows of no lines here, and takes the first.
-    rated.sort(Comparator.comparing(MuteRates::rateOf, Rate.LOWEST_FIRST));
     return rated;
+  }
+
+  /** Whoever mutes the part of a resolved issue that has returned does not mean the rest. */
+  private static List<MutedFailure> unresolved(List<MutedFailure> failures, LineBugs bugs) {
+    List<MutedFailure> rest =
+        failures.stream().filter(it -> bugs.state(it.bug()) != BugRecord.State.RESOLVED).toList();
+    return rest.isEmpty() ? failures : rest;
   }
 
   /**
@@ -66,8 +87,11 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
    * A wording that the line was never asked gets the rates of the one that it was asked last, or
    * those that it has had elsewhere if they are lower.
    */
-  private List<MutedFailure> withRewordings(
-      List<MutedFailure> own, List<MutedFailure> failures, List<Night> nights) {
+  private static List<MutedFailure> withRewordings(
+      List<MutedFailure> own,
+      List<MutedFailure> failures,
+      List<Night> nights,
+      List<Night> batches) {
     var reworded = new ArrayList<MutedFailure>();
     for (MutedFailure had : own) {
       List<String> asked =
@@ -93,23 +117,14 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
                       0))
           .forEach(reworded::add);
     }
-    List<MutedFailure> elsewhere = MuteRates.measure(null, reworded, batches(_ -> true));
+    List<MutedFailure> elsewhere = MuteRates.measure(null, reworded, batches);
     var all = new ArrayList<>(own);
     all.addAll(MuteRates.adjusted(reworded, elsewhere, Rate.LOWEST_FIRST.reversed()));
     return all;
   }
 
-  /** A pull request counts only if nothing else has the issue. */
-  private List<MutedFailure> general(List<MutedFailure> failures) {
-    List<MutedFailure> rated =
-        MuteRates.measure(null, failures, batches(batch -> batch.declared().base() == null));
-    return rated.isEmpty() ? MuteRates.measure(null, failures, batches(_ -> true)) : rated;
-  }
-
-  private static List<MutedFailure> renewed(
-      String line, List<MutedFailure> measured, List<MutedFailure> old) {
-    List<MutedFailure> its = old.stream().filter(it -> Objects.equals(it.line(), line)).toList();
-    return measured.isEmpty() ? its : MuteRates.adjusted(measured, its, Rate.LOWEST_FIRST);
+  private static List<MutedFailure> renewed(List<MutedFailure> measured, List<MutedFailure> old) {
+    return measured.isEmpty() ? old : MuteRates.adjusted(measured, old, Rate.LOWEST_FIRST);
   }
 
   private List<RecordedLine> lines(List<MutedFailure> old) throws Unavailable {
@@ -124,7 +139,7 @@ record MuteSurvey(Catalog catalog, String suite, IssueLister.Listing listing, St
             .toList();
     var lines = new ArrayList<RecordedLine>();
     for (String line : names) {
-      lines.add(catalog.readRecent(new ReadRecords(suite, line, 0)).line(line));
+      lines.add(catalog.readRecent(new ReadRecords(suite, line, 0)).line());
     }
     return lines;
   }

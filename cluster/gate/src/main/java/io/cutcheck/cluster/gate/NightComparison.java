@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.gate;
 
+import io.cutcheck.cluster.catalog.gate.BugRecord.State;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
-import io.cutcheck.cluster.catalog.gate.Night;
-import io.cutcheck.cluster.gate.FailureSeries.News;
+import io.cutcheck.cluster.gate.Decision.News;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
@@ -15,8 +15,11 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** What the {@link GateRule} says of a batch's failures, grouped into issues for people. */
+/** What the {@link Decision} says of a batch's failures, grouped into issues for people. */
 final class NightComparison {
+  /** The one wording of every question in a list of issues. */
+  static final String ANY_WORDING = "";
+
   private static final int MOST_SYMPTOMS = 24;
   static final Comparator<Issue> MOST_URGENT_FIRST =
       Comparator.<Issue, Boolean>comparing(issue -> !issue.alarming())
@@ -46,32 +49,24 @@ final class NightComparison {
   private final IssueSorter sorter;
   private final Set<Fingerprint> variants;
   private final Set<Fingerprint> unseen;
-  private final GateRule rule;
+  private final String lineName;
+  private final Decision rule;
   private final Map<String, IssueNights> issues = new LinkedHashMap<>();
 
   /**
-   * @param earlier the oldest first
-   * @param counts which of their questions, by name and wording, say anything about tonight
+   * @param bugs those of that line
    */
   NightComparison(
-      BatchFailures tonight,
-      List<Night> earlier,
-      BiPredicate<String, String> counts,
-      KnownIssues known,
-      LineMutes mutes) {
+      BatchFailures tonight, RecordedLine line, LineBugs bugs, LineMutes mutes, KnownIssues known) {
     this.tonight = tonight;
     this.known = known;
+    lineName = line.name();
     sorter = new IssueSorter(known);
+    BiPredicate<String, String> counts =
+        (question, wording) -> wording.equals(ANY_WORDING) || tonight.asks(question, wording);
     var nights = new ArrayList<NightCounts>();
-    earlier.forEach(night -> nights.add(new NightCounts(night, counts)));
-    Set<String> failing = prints().stream().map(Fingerprint::question).collect(Collectors.toSet());
-    rule =
-        new GateRule(
-            tonight,
-            new LineHistory(nights, failing, known::wasEverMuted),
-            LineHistory.seen(nights, failing),
-            mutes,
-            known.merges());
+    line.nights().forEach(night -> nights.add(new NightCounts(night, counts)));
+    rule = new Decision(tonight, bugs, mutes, known.merges());
     nights.forEach(sorter::remember);
     unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
     variants = sorter.sort(tonight.runs());
@@ -148,6 +143,7 @@ final class NightComparison {
     List<Fingerprint> now = issue.tonights();
     List<Issue.Night> counts = issue.counts();
     List<Issue.Night> having = counts.stream().filter(night -> night.failed() > 0).toList();
+    Set<State> states = rule.states(issue.prints()).collect(Collectors.toSet());
     boolean isNew = now.stream().anyMatch(marks.novel()::contains);
     return new Issue(
         id,
@@ -169,6 +165,10 @@ final class NightComparison {
             .map(print -> issue.symptom(print, marks.variants().contains(print)))
             .toList(),
         counts,
-        merged);
+        merged,
+        states.contains(State.OPEN) && lineName != null ? List.of(lineName) : List.of(),
+        states.contains(State.RESOLVED) && !states.contains(State.OPEN),
+        known.mute(id).filter(IssueRow.Mute::anyCause).isPresent(),
+        rule.allowance(issue.prints()).orElse(null));
   }
 }

@@ -212,6 +212,12 @@ class GateModelTest {
             check.after(history, next, history.gate(name, next, baseline), where + ", as " + next);
           }
         }
+        case 9 -> {
+          for (Fingerprint print : history.resolve(any(listed, dice))) {
+            var once = new Sent(100, true, "xy", Map.of(print, 1));
+            assertThat(tried(history, once)).as("%s, and then %s", where, print).isOne();
+          }
+        }
         default -> {}
       }
     }

@@ -14,16 +14,12 @@ record ModelRate(int failed, int runs) {
   /** Of several ways in which the same runs may fail. */
   static ModelRate together(List<ModelRate> ways) {
     int runs = ways.stream().mapToInt(it -> it.runs).min().orElse(0);
-    double failed = ways.stream().mapToDouble(it -> (double) it.failed * runs / it.runs).sum();
-    return new ModelRate((int) Math.min(runs, failed + 0.499), runs);
+    double failed = ways.stream().mapToDouble(it -> it.share() * runs).sum();
+    return new ModelRate((int) Math.min(runs, Math.round(failed)), runs);
   }
 
   double share() {
-    return (double) failed / runs;
-  }
-
-  boolean isRare() {
-    return failed < 3 && 2 * failed < runs;
+    return runs == 0 ? 0 : (double) failed / runs;
   }
 
   boolean isFarAbove(ModelRate other) {
@@ -32,7 +28,7 @@ record ModelRate(int failed, int runs) {
   }
 
   boolean exceeds(ModelRate other, double chance) {
-    return isFarAbove(other) && isUnlikelyBeside(other, chance);
+    return other.runs > 0 && isFarAbove(other) && isUnlikelyBeside(other, chance);
   }
 
   boolean isLike(ModelRate other) {
@@ -51,22 +47,6 @@ record ModelRate(int failed, int runs) {
                             - logWays(runs + other.runs, all)))
             .sum()
         < chance * (1 - 1e-9);
-  }
-
-  /** Of so many failures or more. */
-  double chanceAt(double share) {
-    return IntStream.rangeClosed(failed, runs)
-        .mapToDouble(it -> Math.exp(logWays(runs, it)) * new ModelRate(it, runs).likelihood(share))
-        .sum();
-  }
-
-  double oddsOfChangeFrom(ModelRate other) {
-    ModelRate both = sum(List.of(this, other));
-    return likelihood(share()) * other.likelihood(other.share()) / both.likelihood(both.share());
-  }
-
-  private double likelihood(double share) {
-    return Math.pow(share, failed) * Math.pow(1 - share, runs - failed);
   }
 
   private static double logWays(int among, int chosen) {

@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How the nights of one line sort failures into issues, and which of those are news. */
 class NightComparisonTest {
@@ -85,9 +87,10 @@ class NightComparisonTest {
   }
 
   @Test
-  void aReturnThatWasTooRareToTellIsJudgedAgainUntilItRaisesAnAlarm() {
+  void aReturnThatWasTooRareToTellStillRaisesAnAlarmWhenItGrows() {
     alarms(5, 0);
-    assertThat(alarms(1, 1, 10, 10)).containsExactly("back", "ongoing", "back!", "ongoing");
+
+    assertThat(alarms(1, 1, 12, 12)).containsExactly("back", "ongoing", "ongoing!", "ongoing");
   }
 
   @Test
@@ -97,16 +100,13 @@ class NightComparisonTest {
     assertThat(alarms(1, 1, 10, 10)).containsExactly("back!", "ongoing", "ongoing!", "ongoing");
   }
 
-  @Test
-  void orAfterALongAbsence() {
-    assertThat(alarms(3, 0, 0, 0, 0, 0, 0, 0, 1, 0, 4, 4).subList(8, 12))
-        .containsExactly("back!", "gone", "back", "ongoing");
-  }
+  @ParameterizedTest
+  @CsvSource({"3, 12, back", "3, 13, back!", "1, 150, back"})
+  void orAfterAnAbsenceThatChanceExplainsLessThanOnceIn200(int failed, int nights, String state) {
+    alarms(failed);
+    alarms(new int[nights]);
 
-  @Test
-  void anAbsenceThatWasExcusedIsStillJudgedAfterAnother() {
-    assertThat(alarms(3, 0, 0, 1, 0, 4, 4).subList(3, 7))
-        .containsExactly("back", "gone", "back!", "ongoing");
+    assertThat(alarms(1)).containsExactly(state);
   }
 
   @Test

@@ -1,13 +1,16 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.LineCheckpoint;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.Resolution;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import io.cutcheck.view.issues.Subjects;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +20,7 @@ import java.util.TreeMap;
 final class PlayedLine {
   final List<Night> nights = new ArrayList<>();
   final List<IssueRow> issues = new ArrayList<>();
+  final List<Resolution> resolutions = new ArrayList<>();
   private int batches;
 
   /** A failure whose reason is about one process and one variable, both with this number. */
@@ -42,17 +46,22 @@ final class PlayedLine {
 
   /** As with {@code --base}. */
   Gate compare(BatchFailures batch) {
-    return Gate.of(
-        batch,
-        new RecordedLine("main", nights, List.of()),
-        Optional.empty(),
-        new KnownIssues(issues));
+    return Gate.of(batch, recorded(), Optional.empty(), new KnownIssues(issues));
+  }
+
+  private RecordedLine recorded() {
+    return new RecordedLine("main", nights, 1, LineCheckpoint.NONE, resolutions, List.of());
+  }
+
+  void resolve(Collection<Fingerprint> prints) {
+    resolutions.add(new Resolution(nights.size(), prints.stream().map(Fingerprint::id).toList()));
   }
 
   /** As with {@code --line}. */
   Gate record(BatchFailures batch) {
     Gate gate = compare(batch);
-    nights.add(gate.night());
+    Night night = gate.night();
+    nights.add(night.closing(new LineBugs(recorded(), new KnownIssues(issues)).closedBy(night)));
     return gate;
   }
 }

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueTable;
 import io.cutcheck.cluster.catalog.gate.MuteIssue;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
 import io.cutcheck.cluster.common.Prefixes;
@@ -89,8 +90,9 @@ class RegressionsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void orWhileACommonerBugOfItsQuestionFades(boolean isMuted) throws Exception {
+  void orOnceACommonerBugOfItsQuestionHasFaded(boolean isMuted) throws Exception {
     gate(MAIN, 100, 40, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+    nights(7, 100, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
     if (isMuted) {
       mute(0);
     }
@@ -100,26 +102,14 @@ class RegressionsTest {
     assertThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"40, false", "40, true", "90, false", "90, true"})
-  void orWhileOneFadesThatIsSpreadAsThinly(int fading, boolean isMuted) throws Exception {
-    gate(MAIN, 100, tenWaysAndOthers(1, fading));
-    if (isMuted) {
-      mute(0);
-    }
+  @Test
+  void fingerprintsThatAreLongDeadHideNoSurge() throws Exception {
+    gate(MAIN, 100, tenWaysAndOthers(1, 90));
+    nights(7, 100, tenWaysAndOthers(1, 0));
 
     assertThat(gate(PULL, 100, tenWaysAndOthers(2, 0))).isZero();
-    assertThat(gate(new Baseline(null, null, "b1"), 100, tenWaysAndOthers(4, 0))).isOne();
     assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
     assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).as("once it is reported").isZero();
-  }
-
-  @Test
-  void evenIfTheSurgingOneWasMostlyFixed() throws Exception {
-    nights(7, 400, IntStream.generate(() -> 5).limit(20).toArray());
-    nights(7, 400, IntStream.range(0, 20).map(way -> way < 10 ? 1 : 5).toArray());
-
-    assertThat(gate(MAIN, 400, tenWaysAndOthers(4, 0))).isOne();
   }
 
   @ParameterizedTest
@@ -143,9 +133,10 @@ class RegressionsTest {
   }
 
   @Test
-  void aBugIsBackInAWayThatItShowedLate() throws Exception {
+  void aResolvedBugIsBackInAWayThatItShowedLate() throws Exception {
     gate(MAIN, 60, 30);
     gate(MAIN, 60, 30, 1);
+    issues.resolve(played.now(), "s", way(0).id(), null);
     gate(MAIN, 60);
 
     assertThat(gate(MAIN, 60, 0, 1)).isOne();
@@ -213,7 +204,7 @@ class RegressionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "0, false", "3, true", "3, false"})
+  @CsvSource({"1, true", "1, false", "3, true", "3, false"})
   void norDoesOneDuringWhichTheMuteIsSet(int earlier, boolean isFinished) throws Exception {
     nights(earlier, 40, 2);
     played.add("short", 2, "xy", Map.of(way(0), 2));
@@ -257,7 +248,7 @@ class RegressionsTest {
 
   @Test
   void aSpreadSurgeThatAMuteHasExcusedIsNewsOnceItIsUnmuted() throws Exception {
-    for (int each : List.of(6, 1, 1, 5, 5)) {
+    for (int each : List.of(6, 1, 1, 1, 1, 1, 1, 1, 5, 5)) {
       gate(MAIN, 100, IntStream.generate(() -> each).limit(10).toArray());
       mute(0);
     }
@@ -418,7 +409,7 @@ class RegressionsTest {
     assertThat(List.of(gate(MAIN, 20, first), gate(MAIN, 20, later))).containsOnly(0);
     nights(ReadRecords.MOST_NIGHTS - 1, 2, 1);
 
-    assertThat(gate(PULL, 20, 11)).isEqualTo(exit);
+    assertThat(gate(PULL, 20, 15)).isEqualTo(exit);
   }
 
   @Test
@@ -610,8 +601,8 @@ class RegressionsTest {
   }
 
   private void record(String batch, ObjectNode json) throws Exception {
-    played.batches.record(
-        played.now(), batch, "s", CatalogCodec.MAPPER.treeToValue(json, Night.class));
+    Night night = CatalogCodec.MAPPER.treeToValue(json, Night.class);
+    played.catalog.execute(new RecordNight(played.now(), "s", night, List.of(), null));
   }
 
   private void oldMute(int runs, int... failing) throws Exception {

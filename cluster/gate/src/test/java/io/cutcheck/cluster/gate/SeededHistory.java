@@ -36,9 +36,6 @@ final class SeededHistory {
   /** By issue and line. */
   private final Map<String, Map<String, Map<Fingerprint, ModelRate>>> mutes = new TreeMap<>();
 
-  /** By issue, line and fingerprint: the index of the short night that gave a mute its rate. */
-  private final Map<List<Object>, Integer> shortNights = new HashMap<>();
-
   /** By the issue that was merged. */
   private final Map<String, Set<Fingerprint>> merges = new HashMap<>();
 
@@ -55,33 +52,23 @@ final class SeededHistory {
     List<Named> earlier = lines.computeIfAbsent(line, _ -> new ArrayList<>());
     var before = new ArrayList<>(earlier.stream().map(Named::night).toList());
     for (int at = earlier.size() - 1; at >= 0 && earlier.get(at).name.equals(name); at--) {
-      before.set(at, before.get(at).retried());
+      before.set(at, before.get(at).asAttempt());
     }
     KnownIssues known = known();
-    var rates =
-        mutes.entrySet().stream()
-            .filter(it -> !merges.containsKey(it.getKey()))
-            .map(
-                it -> {
-                  var its =
-                      new HashMap<>(it.getValue().getOrDefault(line, it.getValue().get(NO_LINE)));
-                  its.keySet().retainAll(membersOf(known, it.getKey()));
-                  if (!it.getValue().containsKey(line)) {
-                    its.replaceAll(
-                        (print, rate) ->
-                            before.stream()
-                                .map(night -> night.batch().rate(Set.of(print)))
-                                .filter(first -> first.failed() > 0)
-                                .findFirst()
-                                .filter(first -> first.share() < rate.share())
-                                .orElse(rate));
-                  } else {
-                    its.replaceAll((print, rate) -> held(it.getKey(), line, print, rate));
-                  }
-                  return Map.copyOf(its);
-                })
-            .toList();
+    var rates = new HashMap<Fingerprint, GateModel.Muted>();
+    mutes.forEach(
+        (issue, byLine) -> {
+          Set<Fingerprint> members = merges.containsKey(issue) ? Set.of() : membersOf(known, issue);
+          byLine.getOrDefault(line, byLine.get(NO_LINE)).entrySet().stream()
+              .filter(it -> members.contains(it.getKey()))
+              .forEach(
+                  it ->
+                      rates.put(
+                          it.getKey(),
+                          new GateModel.Muted(it.getValue(), byLine.containsKey(line))));
+        });
     Recorded night = new GateModel(before, rates, List.copyOf(merges.values())).judge(batch);
+    night.closed().addAll(modelOf(line).closedBy(batch));
     int exit = night.told().isEmpty() ? batch.whole() ? 0 : 3 : 1;
     if (baseline.line() != null) {
       earlier.add(new Named(name, night));
@@ -106,10 +93,13 @@ final class SeededHistory {
         mutes.computeIfAbsent(issueOf(print), _ -> new HashMap<>(Map.of(NO_LINE, Map.of())));
     var found = new HashMap<String, Map<Fingerprint, ModelRate>>();
     lines.forEach(
-        (line, nights) ->
-            found.put(
-                line,
-                GateModel.ratesOf(issue, nights.stream().map(it -> it.night.batch()).toList())));
+        (line, nights) -> {
+          var own = GateModel.ratesOf(issue, nights.stream().map(it -> it.night.batch()).toList());
+          if (!own.keySet().stream().allMatch(modelOf(line)::isResolved)) {
+            own.keySet().removeIf(modelOf(line)::isResolved);
+          }
+          found.put(line, own);
+        });
     var general =
         GateModel.ratesOf(
             issue,
@@ -123,48 +113,30 @@ final class SeededHistory {
             ? GateModel.ratesOf(issue, batches.values().stream().map(Kept::batch).toList())
             : general);
     found.values().removeIf(Map::isEmpty);
-    var higher = BinaryOperator.maxBy(Comparator.comparingDouble(ModelRate::share));
-    String id = issueOf(print);
+    var higher =
+        BinaryOperator.maxBy(
+            Comparator.comparingDouble(ModelRate::share).thenComparingInt(it -> -it.runs()));
     found.forEach(
         (line, its) ->
             its.replaceAll(
-                (it, rate) -> {
-                  ModelRate old = rates.getOrDefault(line, Map.of()).get(it);
-                  ModelRate now = old == null ? rate : higher.apply(held(id, line, it, old), rate);
-                  if (!now.equals(old)) {
-                    shortNights.put(List.of(id, line, it), lastIfShort(line, it));
-                  }
-                  return now;
-                }));
+                (it, rate) ->
+                    higher.apply(rates.getOrDefault(line, Map.of()).getOrDefault(it, rate), rate)));
     rates.putAll(found);
   }
 
-  private List<Sent> sentTo(String line) {
-    return lines.getOrDefault(line, List.of()).stream().map(it -> it.night.batch()).toList();
+  /** Without mutes and merges, and with no night taken for an attempt. */
+  private GateModel modelOf(String line) {
+    return new GateModel(lines.get(line).stream().map(Named::night).toList(), Map.of(), List.of());
   }
 
-  private Integer lastIfShort(String line, Fingerprint print) {
-    List<Sent> sent = sentTo(line);
-    int last =
-        sent.stream().map(it -> it.rate(Set.of(print)).failed() > 0).toList().lastIndexOf(true);
-    return last < 0 || sent.get(last).whole() ? null : last;
-  }
-
-  /** A short night's rate falls to the lowest up to the first whole night with the failure. */
-  private ModelRate held(String issue, String line, Fingerprint print, ModelRate muted) {
-    List<Sent> sent = sentTo(line);
-    Integer from = shortNights.get(List.of(issue, line, print));
-    ModelRate lowest = muted;
-    for (Sent night : sent.subList(from == null ? sent.size() : from, sent.size())) {
-      ModelRate rate = night.rate(Set.of(print));
-      if (rate.failed() > 0) {
-        lowest = rate.share() <= lowest.share() ? rate : lowest;
-        if (night.whole()) {
-          break;
-        }
-      }
-    }
-    return lowest;
+  /** Returns the fingerprints that it closes. */
+  Set<Fingerprint> resolve(Fingerprint print) throws Exception {
+    played.batches.issues().resolve(played.now(), "s", print.id(), null);
+    KnownIssues known = known();
+    Set<Fingerprint> issue = membersOf(known, issueOf(print));
+    issue.forEach(it -> mutes.remove(known.issueOf(it).orElseThrow()));
+    lines.values().forEach(nights -> nights.getLast().night.resolved().addAll(issue));
+    return issue;
   }
 
   void unmute(Fingerprint print) throws Exception {

@@ -6,7 +6,10 @@ import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.gate.IssueService;
 import java.io.IOException;
 
-/** {@code /v1/suites/{suite}/issues}: listing them as of the latest batch, muting and merging. */
+/**
+ * {@code /v1/suites/{suite}/issues}: listing them as of the latest batch, resolving, muting and
+ * merging.
+ */
 record IssueRoutes(IssueService issues) {
   private static final String LIST = "/v1/suites/{suite}/issues";
   private static final String ONE = LIST + "/{issue}";
@@ -14,8 +17,8 @@ record IssueRoutes(IssueService issues) {
   private static final int MOST_RUNS = 1000;
   private static final int MOST_BYTES = 16 << 10;
 
-  /** What a person sends. Only a merge has {@code into}. */
-  private record Triage(String into, String note) {}
+  /** What a person sends. Only a merge has {@code into}, and only a resolution a line. */
+  private record Triage(String into, String note, boolean anyCause, String line) {}
 
   void addTo(Routes routes) {
     routes.listing(
@@ -32,6 +35,7 @@ record IssueRoutes(IssueService issues) {
                     call,
                     issues.describe(suite(call), call.name("issue"), call.caller().prefixes()))));
     routes.listing(ONE + "/origin", answering(this::origin));
+    routes.put(ONE + "/resolve", answering(this::resolve));
     routes.put(ONE + "/mute", answering(this::mute));
     routes.delete(ONE + "/mute", answering(this::unmute));
     routes.put(ONE + "/merge", answering(this::merge));
@@ -44,9 +48,15 @@ record IssueRoutes(IssueService issues) {
         call, issues.origin(suite(call), call.name("issue"), call.caller().prefixes(), limit));
   }
 
+  private void resolve(HttpCall call) throws IOException, InterruptedException {
+    String line = triage(call).line();
+    issues.resolve(call.asSent(), suite(call), call.name("issue"), line);
+    call.replyEmpty();
+  }
+
   private void mute(HttpCall call) throws IOException, InterruptedException {
-    String note = triage(call).note();
-    issues.mute(call.asSent(), suite(call), call.name("issue"), note);
+    Triage triage = triage(call);
+    issues.mute(call.asSent(), suite(call), call.name("issue"), triage.note(), triage.anyCause());
     call.replyEmpty();
   }
 
@@ -76,7 +86,9 @@ record IssueRoutes(IssueService issues) {
 
   private static Triage triage(HttpCall call) throws IOException {
     Triage triage =
-        call.length() == 0 ? new Triage(null, null) : call.json(Triage.class, MOST_BYTES);
+        call.length() == 0
+            ? new Triage(null, null, false, null)
+            : call.json(Triage.class, MOST_BYTES);
     if (triage.note() != null && triage.note().length() > LONGEST_NOTE) {
       throw new HttpProblem(400, "a note may have " + LONGEST_NOTE + " characters");
     }

@@ -21,12 +21,17 @@ public record IssueRow(
    * @param note may be null
    * @param unratedSince when an older version stored it, with no failures; null once it has them
    * @param author the name of the token that made it; null if that is not known
+   * @param anyCause whether each failure stands for all those of its question
    */
   public record Mute(
-      String note, List<MutedFailure> failures, Instant unratedSince, String author) {
+      String note,
+      List<MutedFailure> failures,
+      Instant unratedSince,
+      String author,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean anyCause) {
     /** One whose author is not known. */
     public Mute(String note, List<MutedFailure> failures, Instant unratedSince) {
-      this(note, failures, unratedSince, null);
+      this(note, failures, unratedSince, null, false);
     }
   }
 
@@ -35,7 +40,7 @@ public record IssueRow(
    *
    * @param line whose rate it is; null for the rate where no line has had the issue
    * @param guessed whether the line had yet to be asked this wording
-   * @param shortBatch the id of the batch that gave the rate, if that was short; else zero
+   * @param shortBatch not zero if 3.1 has taken the rate from a short batch
    */
   public record MutedFailure(
       String question,
@@ -50,6 +55,24 @@ public record IssueRow(
     public MutedFailure(
         String question, String wording, String key, int failed, int runs, String line) {
       this(question, wording, key, failed, runs, line, false, 0);
+    }
+
+    public static MutedFailure of(Bug bug, Rate rate, String line) {
+      return new MutedFailure(
+          bug.question(), bug.wording(), bug.key(), rate.failed(), rate.runs(), line);
+    }
+
+    public Bug bug() {
+      return new Bug(question, wording, key);
+    }
+
+    public Rate rate() {
+      return new Rate(failed, runs);
+    }
+
+    public MutedFailure at(Rate rate) {
+      return new MutedFailure(
+          question, wording, key, rate.failed(), rate.runs(), line, guessed, shortBatch);
     }
   }
 

@@ -3,8 +3,6 @@ package io.cutcheck.cluster.catalog.gate;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
-import io.cutcheck.cluster.common.FormatLevel;
 import java.util.List;
 
 /**
@@ -12,7 +10,8 @@ import java.util.List;
  * night, since the gate loses sight of old ones.
  *
  * @param mutedAt the block that set the mute. The rates say nothing of another
- * @param hadIssue whether they are from before the mute. Else each is that of its first night
+ * @param hadIssue whether they are from before the mute. Else 3.1 has stored those of the first
+ *     nights after it
  */
 public record MuteOnLine(
     String issue, long mutedAt, boolean hadIssue, List<IssueRow.MutedFailure> rates) {
@@ -24,8 +23,6 @@ public record MuteOnLine(
   }
 
   void store(Transaction tx, String suite, String line) {
-    if (HistoryTable.hasReached(tx, FormatLevel.SECOND)) {
-      ALL.put(tx, this, suite, line, issue);
-    }
+    ALL.put(tx, this, suite, line, issue);
   }
 }

@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param withheld more that it withholds. It is null if 3.0 has had a hand in the night, which may
  *     then seem to report what was only excused
  * @param issueRuns by an issue's id, how many runs had any of its failures
+ * @param closes the open bugs that it has shown to be absent. It is null until the night is
+ *     recorded, and if 3.0 or 3.1 has done that
  */
 public record Night(
     long batchId,
@@ -29,7 +31,8 @@ public record Night(
     List<Asked> questions,
     List<Reported> failures,
     List<Reported> withheld,
-    Map<String, Integer> issueRuns) {
+    Map<String, Integer> issueRuns,
+    List<Bug> closes) {
   private static final String WITHHELD = "withheld ";
 
   /**
@@ -78,7 +81,7 @@ public record Night(
 
     /**
      * Only a mute, a merge or {@code --since} has excused it, so it excuses nothing. That is marked
-     * in its wording: a node of 3.0 then keeps it and ignores it, where it would drop a field.
+     * in its wording.
      */
     public Reported asWithheld() {
       return worded(WITHHELD + wording);
@@ -96,8 +99,8 @@ public record Night(
       return new Reported(question, other, key, fingerprint, issue, runs, news, run, suite);
     }
 
-    private List<String> way() {
-      return List.of(question, wording, key);
+    public Bug bug() {
+      return new Bug(question, wording, key);
     }
 
     private Reported asNoNews() {
@@ -117,6 +120,24 @@ public record Night(
     failures = List.copyOf(failures);
     withheld = withheld == null ? null : List.copyOf(withheld);
     issueRuns = new TreeMap<>(Map.copyOf(issueRuns));
+    closes = closes == null ? null : List.copyOf(closes);
+  }
+
+  /** One that is yet to be recorded. */
+  public Night(
+      long batchId,
+      String batch,
+      int runs,
+      boolean whole,
+      List<Asked> questions,
+      List<Reported> failures,
+      List<Reported> withheld,
+      Map<String, Integer> issueRuns) {
+    this(batchId, batch, runs, whole, questions, failures, withheld, issueRuns, null);
+  }
+
+  public Night closing(List<Bug> absent) {
+    return new Night(batchId, batch, runs, whole, questions, failures, withheld, issueRuns, absent);
   }
 
   /** The failures that it failed on, or that the line's earlier nights excused. */
@@ -140,10 +161,10 @@ public record Night(
    * no news, so that they say nothing. Of a night of 3.0, all that it reports are.
    */
   Night asEarlierAttempt() {
-    Set<List<String>> open =
+    Set<Bug> open =
         reported()
             .filter(it -> it.news || withheld == null)
-            .map(Reported::way)
+            .map(Reported::bug)
             .collect(Collectors.toSet());
     return new Night(
         batchId,
@@ -151,12 +172,13 @@ public record Night(
         runs,
         whole,
         questions,
-        reported().filter(it -> !open.contains(it.way())).toList(),
+        reported().filter(it -> !open.contains(it.bug())).toList(),
         Stream.concat(
-                seen().filter(it -> open.contains(it.way())).map(Reported::asNoNews),
-                unreported().filter(it -> !open.contains(it.way())))
+                seen().filter(it -> open.contains(it.bug())).map(Reported::asNoNews),
+                unreported().filter(it -> !open.contains(it.bug())))
             .toList(),
-        issueRuns);
+        issueRuns,
+        closes);
   }
 
   /** With what a repetition of its gate has reported. That only ever adds. */
@@ -171,16 +193,19 @@ public record Night(
         union(questions, again.questions, it -> List.of(it.question, it.wording), Asked::plus),
         union(failures, again.failures),
         withheld == null || again.withheld == null ? null : union(withheld, again.withheld),
-        issues);
+        issues,
+        closes == null || again.closes == null
+            ? null
+            : Stream.concat(closes.stream(), again.closes.stream()).distinct().toList());
   }
 
   private static List<Reported> union(List<Reported> first, List<Reported> second) {
-    return union(first, second, Reported::way, Reported::plus);
+    return union(first, second, Reported::bug, Reported::plus);
   }
 
   private static <T> List<T> union(
-      List<T> first, List<T> second, Function<T, List<String>> key, BinaryOperator<T> both) {
-    var all = new LinkedHashMap<List<String>, T>();
+      List<T> first, List<T> second, Function<T, ?> key, BinaryOperator<T> both) {
+    var all = new LinkedHashMap<Object, T>();
     Stream.concat(first.stream(), second.stream())
         .forEach(it -> all.merge(key.apply(it), it, both));
     return List.copyOf(all.values());

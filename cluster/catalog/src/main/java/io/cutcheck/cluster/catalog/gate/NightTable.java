@@ -39,7 +39,7 @@ public final class NightTable {
    * as much as one row may. The first few may have its name: those are its earlier attempts.
    */
   public static Stream<Night> before(Rows rows, String suite, String line, long batchId) {
-    long own = NUMBERS.get(rows, batchId, suite).orElseGet(() -> 1 + lastNumber(rows, suite, line));
+    long own = numberOf(rows, suite, line, batchId);
     long expired = EXPIRED.get(rows, suite, line).filter(it -> it < own).orElse(0L);
     String name = BatchTable.BY_ID.get(rows, batchId).orElse(null);
     var isAttempt = new AtomicBoolean(true);
@@ -71,6 +71,11 @@ public final class NightTable {
         .map(Optional::get);
   }
 
+  /** That of the batch's night, or that which it would get. */
+  public static long numberOf(Rows rows, String suite, String line, long batchId) {
+    return NUMBERS.get(rows, batchId, suite).orElseGet(() -> 1 + lastNumber(rows, suite, line));
+  }
+
   private static long numberOf(Row night) {
     return -(Long) night.key().parts().getLast();
   }
@@ -80,7 +85,7 @@ public final class NightTable {
   }
 
   /** That of the line's last night, or zero. */
-  private static long lastNumber(Rows rows, String suite, String line) {
+  static long lastNumber(Rows rows, String suite, String line) {
     Key all = NIGHTS.key(suite, line);
     return next(rows, all, all).map(NightTable::numberOf).orElse(0L);
   }
@@ -99,8 +104,7 @@ public final class NightTable {
 
   /** Appends it to the line, or adds it to the night that its batch has. Returns its number. */
   static long record(Transaction tx, String suite, String line, Night night) {
-    Optional<Long> own = NUMBERS.get(tx, night.batchId(), suite);
-    long number = own.orElseGet(() -> 1 + lastNumber(tx, suite, line));
+    long number = numberOf(tx, suite, line, night.batchId());
     Night all = get(tx, suite, line, number).map(old -> old.plus(night)).orElse(night);
     NIGHTS.put(tx, all, suite, line, -number);
     NUMBERS.put(tx, number, night.batchId(), suite);

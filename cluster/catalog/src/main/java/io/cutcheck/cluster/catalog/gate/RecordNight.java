@@ -17,15 +17,13 @@ import java.util.Optional;
  *
  * @param suite a bare name
  * @param mutes what the line's earlier nights tell of mutes, and is not yet stored
+ * @param checkpoint null unless one is due
  */
-public record RecordNight(Call call, String suite, Night night, List<MuteOnLine> mutes)
+public record RecordNight(
+    Call call, String suite, Night night, List<MuteOnLine> mutes, LineCheckpoint checkpoint)
     implements Command<RecordNight.Recorded> {
   /** Where the night stands. */
   public record Recorded(String line, long night) {}
-
-  public RecordNight {
-    mutes = mutes == null ? List.of() : mutes;
-  }
 
   @Override
   public Recorded apply(Transaction tx) {
@@ -46,6 +44,9 @@ public record RecordNight(Call call, String suite, Night night, List<MuteOnLine>
             .collect(
                 groupingBy(Night.Reported::issue, mapping(Night.Reported::fingerprint, toList()))));
     mutes.forEach(mute -> mute.store(tx, suite, line.get()));
+    if (checkpoint != null) {
+      checkpoint.store(tx, suite, line.get());
+    }
     return new Recorded(line.get(), NightTable.record(tx, suite, line.get(), night));
   }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a record excuses a failure: each row of the rule, on a catalog in memory. */
-class GateRuleTest {
+class RecordsExcuseTest {
   private static final Baseline BASE = new Baseline(null, "main", null);
   private static final String X = new Fingerprint("x", "set").id();
 
@@ -118,9 +118,10 @@ class GateRuleTest {
 
   @Test
   void undecidedRunsDoNotMakeAReturnLookRare() throws Exception {
-    played.add("mon", 1, "hn").add("mon", 4, "in").add("mon", 5, "nn").gate("mon", MAIN);
-    played.add("tue", 10, "nn").gate("tue", MAIN);
-    assertThat(played.add("wed", 5, "hn").add("wed", 5, "nn").gate("wed", MAIN)).isOne();
+    played.add("mon", 5, "hn").add("mon", 14, "in").add("mon", 1, "nn").gate("mon", MAIN);
+    played.night("tue", 0).gate("tue", MAIN);
+
+    assertThat(played.night("wed", 5).gate("wed", MAIN)).isOne();
   }
 
   @Test

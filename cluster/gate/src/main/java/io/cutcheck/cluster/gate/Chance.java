@@ -1,0 +1,80 @@
+package io.cutcheck.cluster.gate;
+
+import io.cutcheck.cluster.catalog.gate.BugRecord;
+import io.cutcheck.cluster.catalog.gate.Rate;
+import java.util.OptionalInt;
+import org.apache.commons.statistics.distribution.HypergeometricDistribution;
+
+/**
+ * All of the gate's statistics: Fisher's exact test, at a level that is divided among the tests.
+ *
+ * <p>Let runs be independent, the code unchanged, and <i>n</i> fingerprints be open, muted or
+ * merged. The test errs with at most its level, whatever the true rate is. A gate tests each
+ * fingerprint, and three kinds of disjoint groups of at least two: at most 2.5<i>n</i> rates. Each
+ * allowance has two counts, so all of them err with at most 5<i>n</i> / 1000<i>n</i>. That a bug's
+ * first night was picked for having it only raises its allowance. An absence only gets less likely
+ * as it lasts, so a bug is closed at some gate only if its absence is unlikely at that very gate:
+ * one test for each, however many nights have looked, and <i>n</i> / 200<i>n</i> for all. Together
+ * that is 1 in 100.
+ *
+ * @param level how seldom chance must bring something about
+ */
+record Chance(double level) {
+  /** Small counts can have just the chance in question, and rounding must not decide then. */
+  private static final double ROUNDING = 1e-9;
+
+  static Chance ofRates(int fingerprints) {
+    return new Chance(1 / (1000.0 * Math.max(1, fingerprints)));
+  }
+
+  static Chance ofAbsences(int fingerprints) {
+    return new Chance(1 / (200.0 * Math.max(1, fingerprints)));
+  }
+
+  /** Whether it fails over twice as often, or passes under half as often, and not by chance. */
+  boolean exceeds(Rate rate, Rate allowance) {
+    long failed = rate.failed();
+    long passed = rate.runs() - failed;
+    boolean isFarAbove =
+        failed * allowance.runs() > 2L * allowance.failed() * rate.runs()
+            || 2 * passed * allowance.runs()
+                < (long) (allowance.runs() - allowance.failed()) * rate.runs();
+    return isFarAbove && isUnlikely(rate, allowance);
+  }
+
+  boolean exceeds(Rate rate, AllowedRates allowance) {
+    return exceeds(rate, allowance.one()) || exceeds(rate, allowance.other());
+  }
+
+  /** The fewest failures among so many runs that exceed the allowance; none if not even all do. */
+  OptionalInt leastExceeding(int runs, AllowedRates allowance) {
+    int within = 0;
+    int beyond = runs + 1;
+    while (beyond - within > 1) {
+      int middle = (within + beyond) >>> 1;
+      if (exceeds(new Rate(middle, runs), allowance)) {
+        beyond = middle;
+      } else {
+        within = middle;
+      }
+    }
+    return beyond > runs ? OptionalInt.empty() : OptionalInt.of(beyond);
+  }
+
+  /** The run that opened the bug is left out, since the count was chosen to begin with it. */
+  boolean rulesOutAbsence(BugRecord bug) {
+    Rate seen = bug.untilLastSeen();
+    return seen.failed() > 1
+        && bug.absentRuns() > 0
+        && isUnlikely(new Rate(seen.failed() - 1, seen.runs() - 1), new Rate(0, bug.absentRuns()));
+  }
+
+  /** That these runs get so many, if the failures of both fall evenly on the runs of both. */
+  private boolean isUnlikely(Rate rate, Rate other) {
+    Rate both = rate.plus(other);
+    var even = HypergeometricDistribution.of(both.runs(), both.failed(), rate.runs());
+    // The tail's first term mostly settles it, at a fraction of the cost.
+    return even.probability(rate.failed()) < level
+        && even.survivalProbability(rate.failed() - 1) < level * (1 - ROUNDING);
+  }
+}
