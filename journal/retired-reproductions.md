@@ -250,3 +250,10 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 | `SpreadTest.noPinIsAcknowledgedOnOneMachine…` | the rule has moved to the leader, which that simulation lacks | `LayoutGuardTest`, on the real log, for machines and zones |
 | `aRunThatOneZoneHasTakenAlone…`, `aZoneThatIsLeftAloneTakesRuns…`, `aDeletedRunsBytesLeaveTheirPackThoughOneZoneIsLeft` | a zone that is left alone takes no run and no deletion | `nothingIsAcknowledgedInOnePlace…` with zones, `aZoneThatIsLeftAloneTakesRunsOnlyOnce…`, `uploadsGoOnWithoutAnyOnePlaceOfThree…` |
 | `theOnlyMachineIsNotTakenForASecondOne…`, `norWhileASession…` | after the reboot no node had a former boot id or name, which is just how a second machine looks | the same faults, with nodes that keep their names. `oneWithANewKernelAndANewNameIsAnotherMachine` has the other case |
+
+## Lock modes
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| `deadlock-suite-incomplete-on-late-grants` | its control logs no modes, and so fails | `SharedSuitesTest.thousandsOfLateGrantsAreDecided`: as many handovers and the same gap, with a mode |
+| the rows of `theDeadlockSuitesPassOnlyWhatTheyCanSee` that told a handover from sharing by the waits before it | that inference is gone, and `deadlock.toml` fails every run without modes | rows with a mode that is missing, unknown or late, a shared grant that is overwritten, and a lock or transaction 0 |

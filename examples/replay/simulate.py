@@ -52,7 +52,8 @@ def server(world: World, name: str, state: Json) -> Events:
         if holder and holder != state["holder"]:
             event["send"] = [world.send(holder, kind="granted", who=holder)]
         event["label"] = "wait" if who in state["queue"][1:] else "grant" if "send" in event else "release"
-        event["set"] = {"holder": {name: holder}, "waits": {it: name if it in state["queue"][1:] else None for it in ("alice", "bob")}}
+        waits = {it: name if it in state["queue"][1:] else None for it in ("alice", "bob")}
+        event["set"] = {"mode": {name: "exclusive"}, "holder": {name: holder}, "waits": waits}
         state["holder"] = holder
         yield event
 

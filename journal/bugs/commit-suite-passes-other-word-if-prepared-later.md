@@ -16,10 +16,14 @@ Requests were of the kind `vote_request`, and one was lost. The other participan
 
 A message that names a prepared transaction counts, whatever the map has.
 
+That failed a sound run whose requests to prepare have no fields, if other messages name the transaction. Such requests are now accepted. So that a heartbeat
+can't pass for one and hide a lost request, `tpc_commit_is_carried_out` no longer depends on the word: where a transaction has no request of the known kind,
+whoever a coordinator has told of it before the decision must commit it.
+
 ## Test
 
-`SharedSuitesTest.requestsToPrepareAreToldFromVotes`.
+`SharedSuitesTest.requestsToPrepareAreToldFromVotes` and `aRequestToPrepareNeedsNoFields`. A quarter of `CommitSimulator`'s runs ask without fields.
 
 ## Cost
 
-A run that logs other messages of a transaction to its participants, besides decisions, must log its requests to prepare too.
+A run without requests of the known kind fails if a coordinator names an undecided transaction to a process that takes no part in it.

@@ -14,12 +14,13 @@ By reading, `lock_has_waited` nests two histories within `events`.
 
 ## Fix
 
-In part. The last five states are tried before the history, which decides that run. Thousands of grants that each come later still, to transactions whose names are reused, remain `incomplete`. Three forms with `max` over the history were tried, and none answered in 7 s. Nor did a doubled count in place of `any`, or a `max` over the ends of waits, in 12 s. The engine would need an index for the last earlier state with a property.
+The question is gone, since [servers state the mode of each grant](deadlock-suite-takes-sharing-for-a-handover.md).
+Before that, three forms with `max` over the history were tried, and none answered in 7 s.
 
 ## Test
 
-`SharedSuitesTest.thousandsOfLateGrantsAreDecided`. `open-bugs/deadlock-suite-incomplete-on-late-grants` now has a gap of eight events, and is expected to fail.
+`SharedSuitesTest.thousandsOfLateGrantsAreDecided`, now with a gap of eight events.
 
 ## Cost
 
-3,000 late grants take about 3 s. 30,000 among five names had no answer in 9 s.
+None. On 231,000 events the old question took 176 million steps, and its successor takes 0.7 million.

@@ -14,12 +14,15 @@ A healthy handover gives `waits` and `holder` the very same values.
 
 ## Fix
 
-Open. No question about these two maps can tell the runs apart. The suites would have to demand that each release is an event of its own, which fails every server that releases and grants in one step. The cookbook's recipe for shared locks finds the cycle.
+No question about those two maps can tell the runs apart, so a server logs a third, `mode`, and `*_grants_have_modes` fails a run without it.
+A shared grant has a key of its own in `holder`, and `shares` gives its lock, so the suites now find the cycle. `*_holders_are_exclusive` and `*_takeovers` are gone.
+[The suites' premises](../suite-premises.md) has the other formats that were considered.
 
 ## Test
 
-`open-bugs/deadlock-suite-takes-sharing-for-a-handover`, which is expected to fail.
+The fixtures `locks-shared`, `locks-both-upgrade`, `locks-without-modes` and `locks-shared-under-one-key`; `SharedLockSimulator`, which now judges both suites; and
+`SharedSuitesTest.theDeadlockSuitesPassOnlyWhatTheyCanSee`.
 
 ## Cost
 
-None.
+Every lock server must log `mode`.

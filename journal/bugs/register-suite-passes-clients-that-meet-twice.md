@@ -14,12 +14,17 @@ For a write that is missed, the question looks only at requests of which the oth
 
 ## Fix
 
-Open. The question would have to compare each read with each write of its key, since values have no order. A form that paired them was [incomplete on healthy runs](register-premise-incomplete-on-large-run.md) of 20,000 operations, so it was not tried again. With a `skew`, the stale read is found.
+The premise is asked of each operation. Unless the question is `timed`, a request on a key that another client uses must be answered by another process.
+Comparing each read with each write was [incomplete on healthy runs](register-premise-incomplete-on-large-run.md) of 20,000 operations.
+
+The isolation suite had the same gap, in a chain of transactions of which messages order each two neighbours. Now every transaction must have a round trip
+to another process, unless messages put each two dependent commits in their order, which carries along a chain.
 
 ## Test
 
-`open-bugs/register-suite-passes-clients-that-meet-twice`, which is expected to fail.
+The fixtures `register-clients-meet-twice` and `txns-chain-of-clients`. `RegisterSimulator` and `IsolationSimulator` now also play runs without the server's log:
+whatever is broken in real time must fail without a `skew` too.
 
 ## Cost
 
-None.
+Clients that are logged alone and take turns by messages now need a `skew` for `register.toml`.

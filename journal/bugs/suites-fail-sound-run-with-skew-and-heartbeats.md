@@ -10,16 +10,16 @@ Clients that are logged alone greet each other every 50 ms, and the run is check
 
 ## Cause
 
-The language can't ask for the `skew`, so the suites infer one from order that no message explains. Frequent messages explain it all.
+The language could not ask for the `skew`, so the suites inferred one from order that no message explains. Frequent messages explain it all.
 
 ## Fix
 
-Open. The language would have to show the `skew`. [The fix that caused it](isolation-suite-passes-unordered-clients.md) stays, since its false pass was worse.
+Both ask `timed`, and the inference is gone.
 
 ## Test
 
-`open-bugs/suites-fail-sound-run-with-skew-and-heartbeats`, which is expected to fail.
+`SharedSuitesTest.heartbeatsDoNotHideTheSkew`.
 
 ## Cost
 
-None.
+A `skew` counts even if the operations have no `ts`. Such a run still fails if its clients exchange no messages, and earns a warning if it has no `ts` at all.

@@ -57,6 +57,7 @@ final class CommitSimulator {
   private final boolean forgets;
   private final boolean twoBanks;
   private final int trouble;
+  private final boolean asksWithoutFields;
   private final List<Payment> payments = new ArrayList<>();
   private final Map<String, Map<String, String>> phases = new HashMap<>();
   private final Map<String, Integer> balances = new HashMap<>();
@@ -72,6 +73,7 @@ final class CommitSimulator {
     forgets = simulation.chance(50);
     twoBanks = simulation.chance(50);
     trouble = simulation.oneOf(List.of(0, 10, 30));
+    asksWithoutFields = !bug.name().startsWith("ASKS_") && simulation.chance(25);
   }
 
   List<Truth> play() {
@@ -155,6 +157,12 @@ final class CommitSimulator {
     for (String bank : payment.banks) {
       // A run in which no bank hears of anything has nothing to check.
       boolean mayBeLost = !payment.id.equals("t0") || !bank.equals(payment.banks.getFirst());
+      if (asksWithoutFields) {
+        step.send(bank, about(payment, "work"), mayBeLost && simulation.chance(trouble), _ -> {});
+        step.send(
+            bank, fields(), mayBeLost && simulation.chance(trouble), got -> vote(got, payment));
+        continue;
+      }
       Map<String, Object> request =
           bug == CommitBug.ASKS_IN_ANOTHER_FIELD
               ? fields("type", "prepare", "txn", payment.id)

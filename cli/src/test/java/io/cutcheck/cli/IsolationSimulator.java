@@ -3,16 +3,22 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Simulation.fields;
 
 import io.cutcheck.cli.Simulation.Step;
+import io.cutcheck.query.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * A multi-version database with optimistic transactions. The truth has no graph: it searches for an
- * order of the commits that explains each read (Crooks, Pu, Alvisi and Clement 2017).
+ * A multi-version database with optimistic transactions, whose commits may time out. The truth has
+ * no graph: it searches for an order of the commits that explains each read (Crooks, Pu, Alvisi and
+ * Clement 2017).
  */
 final class IsolationSimulator {
   enum DatabaseBug {
@@ -23,7 +29,8 @@ final class IsolationSimulator {
     READS_UNCOMMITTED,
     RESTARTS_EMPTY,
     REUSES_ID,
-    LOGS_NO_BEGIN
+    LOGS_NO_BEGIN,
+    READS_LATEST_AGAIN
   }
 
   private enum Numbering {
@@ -40,8 +47,29 @@ final class IsolationSimulator {
     STRICT_SERIALIZABILITY
   }
 
-  private record Committed(
-      Step begin, Step commit, Map<String, Long> read, Map<String, Long> wrote) {}
+  private record Read(String key, long version) {}
+
+  /** One try of a transaction. Its commit is null if the client never learns the outcome. */
+  private static final class Attempt {
+    private Step begin;
+    private Step commit;
+    private String id;
+    private boolean unlabelled;
+    private int more;
+    private Map<String, Long> snapshot;
+    private List<String> written;
+    private final List<Read> reads = new ArrayList<>();
+    private final Map<String, Long> wrote = new TreeMap<>();
+
+    /** Reading its own write says nothing of the others. */
+    List<Read> foreignReads() {
+      return reads.stream().filter(it -> !hasWritten(it)).toList();
+    }
+
+    boolean hasWritten(Read read) {
+      return Long.valueOf(read.version).equals(wrote.get(read.key));
+    }
+  }
 
   private final Simulation simulation;
   private final DatabaseBug bug;
@@ -51,7 +79,11 @@ final class IsolationSimulator {
   private final int writes;
   private final List<Map<String, Long>> states = new ArrayList<>(List.of(Map.of()));
   private final Map<String, Long> issued = new HashMap<>();
-  private final List<Committed> committed = new ArrayList<>();
+  private final boolean logsDatabase;
+  private final boolean logsEachRead;
+  private final int timeouts;
+  private final List<Attempt> committed = new ArrayList<>();
+  private final List<Attempt> inDoubt = new ArrayList<>();
   private long revision;
   private int begun;
   private String lastId;
@@ -64,6 +96,11 @@ final class IsolationSimulator {
     keys = simulation.someOf(simulation.chance(50) ? List.of("x", "y", "z") : List.of("1", "2"));
     reads = simulation.oneOf(List.of(0, 70, 70, 100));
     writes = simulation.oneOf(List.of(0, 40, 40, 80));
+    logsDatabase = simulation.chance(50);
+    logsEachRead =
+        bug == DatabaseBug.READS_LATEST_AGAIN
+            || bug != DatabaseBug.READS_UNCOMMITTED && simulation.chance(30);
+    timeouts = bug == DatabaseBug.REUSES_ID ? 0 : simulation.oneOf(List.of(0, 30));
   }
 
   List<Truth> play() {
@@ -82,63 +119,176 @@ final class IsolationSimulator {
     simulation.settle();
     // A run in which nothing begins after a commit rightly earns a warning.
     simulation.step(committed.getFirst().commit.process).label("begin").set("txn", "last");
+    return truths();
+  }
+
+  private List<Truth> truths() {
+    List<Attempt> landed = inDoubt.stream().filter(this::isSeen).toList();
+    List<Map.Entry<String, Long>> claims =
+        landed.stream().flatMap(it -> it.wrote.entrySet().stream()).toList();
+    if (Set.copyOf(claims).size() < claims.size()) {
+      return List.of(Truth.refusedBy("only_distinct_claims"));
+    }
+    misLogged |= landed.stream().anyMatch(it -> it.unlabelled);
+    List<Attempt> all = Lists.concat(committed, landed);
     List<Truth> truths = new ArrayList<>();
     for (IsolationLevel level : IsolationLevel.values()) {
-      boolean broken = misLogged || !explains(committed, List.of(Map.of()), level);
+      boolean broken = misLogged || !explains(all, List.of(Map.of()), level, Step::happenedBefore);
       truths.add(Truth.of(broken, "only_*", level.name().toLowerCase(Locale.ROOT)));
       if (level == IsolationLevel.SERIALIZABILITY
           && !misLogged
-          && committed.stream().anyMatch(it -> !it.read.isEmpty() && !it.wrote.isEmpty())) {
+          && inDoubt.isEmpty()
+          && !logsEachRead
+          && committed.stream()
+              .anyMatch(it -> !it.foreignReads().isEmpty() && !it.wrote.isEmpty())) {
         truths.add(Truth.of(broken, "cookbook/serializability", "cookbook/version_*"));
       }
+    }
+    boolean thisTime =
+        misLogged
+            || !explains(
+                all,
+                List.of(Map.of()),
+                IsolationLevel.STRICT_SERIALIZABILITY,
+                (one, other) -> one.time < other.time);
+    truths.add(Truth.of(thisTime, "only_*", "timed/strict_*"));
+    if (thisTime) {
+      truths.add(Truth.of(true, "only_*", "strict_*"));
+    } else if (logsDatabase && bug == DatabaseBug.NONE) {
+      truths.add(Truth.of(false, "strict_clients_are_ordered"));
     }
     return truths;
   }
 
+  /** Whether another transaction has read a version that no commit explains, and this one does. */
+  private boolean isSeen(Attempt attempt) {
+    return Lists.concat(committed, inDoubt).stream()
+        .flatMap(it -> it.equals(attempt) ? Stream.empty() : it.reads.stream())
+        .anyMatch(
+            read ->
+                attempt.hasWritten(read)
+                    && committed.stream().noneMatch(it -> it.hasWritten(read)));
+  }
+
   private void begin(Step begin, int more) {
+    Attempt attempt = new Attempt();
     boolean reuses = lastId != null && strikes(DatabaseBug.REUSES_ID);
-    boolean unlabelled = lastId != null && strikes(DatabaseBug.LOGS_NO_BEGIN);
     misLogged |= reuses;
-    String id = reuses ? lastId : "t" + ++begun;
-    begin.label(unlabelled ? "start" : "begin").set("txn", id, "read", null, "wrote", null);
-    Map<String, Long> snapshot =
+    attempt.begin = begin;
+    attempt.more = more;
+    attempt.unlabelled = lastId != null && strikes(DatabaseBug.LOGS_NO_BEGIN);
+    attempt.id = reuses ? lastId : "t" + ++begun;
+    begin
+        .label(attempt.unlabelled ? "start" : "begin")
+        .set("txn", attempt.id, "read", null, "wrote", null);
+    ask(begin, () -> read(attempt), answer -> decide(answer, attempt));
+  }
+
+  private void read(Attempt attempt) {
+    attempt.snapshot =
         strikes(DatabaseBug.READS_OLD_SNAPSHOT) ? simulation.oneOf(states) : states.getLast();
-    Map<String, Long> read = new TreeMap<>();
     keys.stream()
         .filter(_ -> simulation.chance(reads))
-        .forEach(key -> read.put(key, version(snapshot, key)));
-    List<String> written = keys.stream().filter(_ -> simulation.chance(writes)).toList();
-    if (read.isEmpty() && written.isEmpty()) {
-      read.put(keys.getFirst(), version(snapshot, keys.getFirst()));
+        .forEach(key -> attempt.reads.add(new Read(key, version(attempt.snapshot, key))));
+    attempt.written = keys.stream().filter(_ -> simulation.chance(writes)).toList();
+    if (attempt.reads.isEmpty() && attempt.written.isEmpty()) {
+      attempt.reads.add(new Read(keys.getFirst(), version(attempt.snapshot, keys.getFirst())));
     }
-    Map<String, Long> wrote = new TreeMap<>();
     if (bug == DatabaseBug.READS_UNCOMMITTED) {
-      written.forEach(key -> wrote.put(key, issue(key)));
+      attempt.written.forEach(key -> attempt.wrote.put(key, issue(key)));
     }
-    simulation.later(
+  }
+
+  private void decide(Step step, Attempt attempt) {
+    if (logsEachRead) {
+      step.label("select").set("read", lastVersions(attempt));
+    }
+    if (lastId != null && simulation.chance(timeouts)) {
+      // The client goes on, while its commit is still on the way. Its versions are filled in later.
+      Step gaveUp = simulation.step(step.process).label("unknown");
+      inDoubt.add(attempt);
+      goOn(gaveUp, attempt);
+      simulation.after(
+          simulation.below(3),
+          () -> {
+            if (!commit(attempt)) {
+              attempt.written.forEach(
+                  key -> attempt.wrote.putIfAbsent(key, version(issued, key) + 1));
+            }
+            gaveUp.set("read", lastVersions(attempt), "wrote", attempt.wrote);
+          });
+      return;
+    }
+    ask(
+        step,
         () -> {
-          Step end = simulation.step(begin.process);
-          if (bug == DatabaseBug.READS_UNCOMMITTED) {
-            read.replaceAll((key, _) -> version(issued, key));
+          if (commit(attempt)) {
+            committed.add(attempt);
           }
-          if (!isValid(snapshot, List.copyOf(read.keySet()), written)
-              || lastId != null && simulation.chance(15)) {
-            end.label(simulation.chance(50) ? "abort" : "crash").set("txn", "");
+        },
+        end -> {
+          if (committed.contains(attempt)) {
+            attempt.commit =
+                end.label("commit").set("read", lastVersions(attempt), "wrote", attempt.wrote);
+            misLogged |= attempt.unlabelled;
+            lastId = attempt.id;
           } else {
-            written.forEach(key -> wrote.computeIfAbsent(key, this::issue));
-            states.add(applied(states.getLast(), wrote));
-            end.label("commit").set("read", new TreeMap<>(read), "wrote", wrote);
-            // Reading its own write says nothing of the others.
-            read.entrySet().removeAll(wrote.entrySet());
-            committed.add(new Committed(begin, end, read, wrote));
-            misLogged |= unlabelled;
-            lastId = id;
+            end.label(simulation.chance(50) ? "abort" : "crash").set("txn", "");
           }
-          end.send("c1", fields(), simulation.chance(50), _ -> {});
-          if (more > 0) {
-            simulation.later(() -> begin(simulation.step(begin.process), more - 1));
-          }
+          goOn(end, attempt);
         });
+  }
+
+  private boolean commit(Attempt attempt) {
+    List<String> read = attempt.reads.stream().map(Read::key).toList();
+    if (bug == DatabaseBug.READS_UNCOMMITTED) {
+      attempt.reads.replaceAll(it -> new Read(it.key, version(issued, it.key)));
+    } else if (bug == DatabaseBug.READS_LATEST_AGAIN) {
+      read.forEach(key -> attempt.reads.add(new Read(key, version(states.getLast(), key))));
+    }
+    if (!isValid(attempt.snapshot, read, attempt.written)
+        || lastId != null && simulation.chance(15)) {
+      return false;
+    }
+    attempt.written.forEach(key -> attempt.wrote.computeIfAbsent(key, this::issue));
+    states.add(applied(states.getLast(), attempt.wrote));
+    if (logsEachRead && bug != DatabaseBug.READS_LATEST_AGAIN) {
+      attempt.wrote.forEach((key, version) -> attempt.reads.add(new Read(key, version)));
+    }
+    return true;
+  }
+
+  private void goOn(Step end, Attempt attempt) {
+    end.send("c1", fields(), simulation.chance(50), _ -> {});
+    if (attempt.more > 0) {
+      simulation.later(() -> begin(simulation.step(end.process), attempt.more - 1));
+    }
+  }
+
+  /** Has the database do something, and goes on at the client's next step. */
+  private void ask(Step step, Runnable action, Consumer<Step> then) {
+    if (logsDatabase) {
+      step.send(
+          "db",
+          fields(),
+          false,
+          served -> {
+            action.run();
+            served.send(step.process, fields(), false, then);
+          });
+    } else {
+      simulation.later(
+          () -> {
+            action.run();
+            simulation.later(() -> then.accept(simulation.step(step.process)));
+          });
+    }
+  }
+
+  private static Map<String, Long> lastVersions(Attempt attempt) {
+    Map<String, Long> versions = new TreeMap<>();
+    attempt.reads.forEach(it -> versions.put(it.key, it.version));
+    return versions;
   }
 
   private boolean isValid(Map<String, Long> snapshot, List<String> read, List<String> written) {
@@ -171,7 +321,10 @@ final class IsolationSimulator {
 
   /** Whether the rest can commit in some order, after the database has been in these states. */
   private static boolean explains(
-      List<Committed> left, List<Map<String, Long>> past, IsolationLevel level) {
+      List<Attempt> left,
+      List<Map<String, Long>> past,
+      IsolationLevel level,
+      BiPredicate<Step, Step> order) {
     return left.isEmpty()
         || left.stream()
             .anyMatch(
@@ -180,36 +333,38 @@ final class IsolationSimulator {
                   longer.add(applied(past.getLast(), next.wrote));
                   return mayCommit(next, past, level)
                       && (level != IsolationLevel.STRICT_SERIALIZABILITY
-                          || left.stream().noneMatch(it -> it.commit.happenedBefore(next.begin)))
+                          || left.stream()
+                              .noneMatch(
+                                  it -> it.commit != null && order.test(it.commit, next.begin)))
                       && explains(
-                          left.stream().filter(it -> !it.equals(next)).toList(), longer, level);
+                          left.stream().filter(it -> !it.equals(next)).toList(),
+                          longer,
+                          level,
+                          order);
                 });
   }
 
   private static boolean mayCommit(
-      Committed next, List<Map<String, Long>> past, IsolationLevel level) {
+      Attempt next, List<Map<String, Long>> past, IsolationLevel level) {
     Map<String, Long> last = past.getLast();
     return next.wrote.keySet().stream().allMatch(key -> next.wrote.get(key) > version(last, key))
         && switch (level) {
           case READ_COMMITTED ->
-              next.read.keySet().stream()
-                  .allMatch(
-                      key ->
-                          past.stream()
-                              .anyMatch(state -> version(state, key) == next.read.get(key)));
+              next.foreignReads().stream()
+                  .allMatch(read -> past.stream().anyMatch(state -> shows(state, List.of(read))));
           case SNAPSHOT_ISOLATION ->
               past.stream()
                   .anyMatch(
                       state ->
-                          shows(state, next.read)
+                          shows(state, next.foreignReads())
                               && next.wrote.keySet().stream()
                                   .allMatch(key -> version(state, key) == version(last, key)));
-          default -> shows(last, next.read);
+          default -> shows(last, next.foreignReads());
         };
   }
 
-  private static boolean shows(Map<String, Long> state, Map<String, Long> read) {
-    return read.keySet().stream().allMatch(key -> version(state, key) == read.get(key));
+  private static boolean shows(Map<String, Long> state, List<Read> reads) {
+    return reads.stream().allMatch(it -> version(state, it.key) == it.version);
   }
 
   private static Map<String, Long> applied(Map<String, Long> state, Map<String, Long> wrote) {

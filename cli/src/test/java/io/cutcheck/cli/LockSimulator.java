@@ -93,7 +93,7 @@ final class LockSimulator {
     truths.add(Truth.of(deadlock, "deadlock"));
     truths.add(Truth.of(phantom, "phantom_victim"));
     truths.add(Truth.of(now.hasCycle(), "deadlock_is_left"));
-    truths.add(Truth.of(false, "*_waits_*", "detector_sees_a_wait", "*_holders_are_exclusive"));
+    truths.add(Truth.of(false, "*_waits_*", "detector_sees_a_wait", "*_grants_have_modes"));
     truths.add(
         Truth.of(
             bug == LockingBug.ABORTS_UNDER_ANOTHER_NAME && !aborts.isEmpty(),
@@ -182,7 +182,9 @@ final class LockSimulator {
     if (states.values().stream().anyMatch(it -> !it.waits.isEmpty())) {
       step.set("waits", patch(own.waits, "t", "k"));
     }
-    return step.set("holder", patch(own.holder, "k", "t"));
+    Map<String, Object> modes = fields();
+    own.holder.keySet().forEach(lock -> modes.putAll(fields(name("k", lock), "exclusive")));
+    return step.set("mode", modes, "holder", patch(own.holder, "k", "t"));
   }
 
   private Map<String, Object> patch(Map<Integer, Integer> map, String keys, String values) {

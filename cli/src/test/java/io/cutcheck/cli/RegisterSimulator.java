@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 
-/** A key-value server and its clients. The truth is a search of all orders of the operations. */
+/**
+ * A key-value server, which may not be logged, and its clients. The truth is a search of all orders
+ * of the operations.
+ */
 final class RegisterSimulator {
   enum StoreBug {
     NONE,
@@ -22,7 +25,8 @@ final class RegisterSimulator {
     READS_STALE,
     RESTARTS_EMPTY,
     LOGS_ANOTHER_KIND,
-    REUSES_ID
+    REUSES_ID,
+    APPLIES_REFUSED_REQUEST
   }
 
   private static final List<String> KEYS = List.of("x", "y");
@@ -40,6 +44,8 @@ final class RegisterSimulator {
   private final Map<String, Integer> store = new HashMap<>();
   private final Map<String, Integer> former = new HashMap<>();
   private final List<Request> refused = new ArrayList<>();
+  private final List<Request> turnedDown = new ArrayList<>();
+  private final boolean logsServer;
   private boolean misLogged;
 
   RegisterSimulator(Simulation simulation, StoreBug bug) {
@@ -47,11 +53,19 @@ final class RegisterSimulator {
     this.bug = bug;
     kinds = simulation.someOf(List.of("put", "cas", "get"));
     keys = simulation.someOf(KEYS);
+    logsServer = simulation.chance(65);
   }
 
   List<Truth> play() {
-    for (int client = simulation.below(3); client >= 0; client--) {
+    int clients = 1 + simulation.below(3);
+    for (int client = clients - 1; client >= 0; client--) {
       call("c" + client, simulation.below(5));
+    }
+    for (int beats = logsServer ? 0 : simulation.below(12); beats > 0; beats--) {
+      String from = "c" + simulation.below(clients);
+      String to = "c" + simulation.below(clients);
+      simulation.after(
+          simulation.below(8), () -> simulation.step(from).send(to, fields(), false, _ -> {}));
     }
     simulation.after(
         simulation.below(12),
@@ -69,18 +83,31 @@ final class RegisterSimulator {
     List<Truth> truths = new ArrayList<>();
     truths.add(Truth.of(always, "register_in_some_schedule"));
     truths.add(Truth.of(false, "register_log_*"));
-    if (bug == StoreBug.NONE) {
+    truths.add(Truth.of(false, "timed/register_clients_are_ordered"));
+    if (!logsServer && replies.keySet().stream().anyMatch(this::isContended)) {
+      truths.add(Truth.refusedBy("register_clients_are_ordered"));
+    } else if (bug == StoreBug.NONE) {
       truths.add(Truth.of(false, "register_clients_are_ordered"));
     }
     boolean thisTime = isBroken((one, other) -> one.time < other.time);
-    if (thisTime || bug == StoreBug.NONE) {
+    truths.add(Truth.of(thisTime, "timed/register_in_*"));
+    if (thisTime || bug == StoreBug.NONE && logsServer) {
       truths.add(Truth.of(thisTime, "register_in_every_schedule"));
-      if (!kinds.contains("cas")) {
+      if (!kinds.contains("cas") && logsServer) {
         truths.add(Truth.of(thisTime, "cookbook/linearizable"));
         truths.add(Truth.of(always, "cookbook/linearizable_by_the_clients"));
       }
     }
     return truths;
+  }
+
+  private boolean isContended(Request request) {
+    return requests.stream()
+        .anyMatch(
+            other ->
+                other.key.equals(request.key)
+                    && !other.call.process.equals(request.call.process)
+                    && !(other.kind.equals("get") && request.kind.equals("get")));
   }
 
   private void call(String client, int more) {
@@ -102,10 +129,14 @@ final class RegisterSimulator {
     data.putAll(kind.equals("get") ? fields() : fields("value", id));
     data.putAll(kind.equals("cas") ? fields("old", old) : fields());
     request.call.send(
-        "server",
+        logsServer ? "server" : client,
         data,
         !first && simulation.chance(8),
         served -> {
+          if (!first && !renamed && simulation.chance(20)) {
+            turnDown(served, request, op);
+            return;
+          }
           int value = serve(request);
           served.send(
               client,
@@ -119,6 +150,23 @@ final class RegisterSimulator {
     if (more > 0) {
       simulation.after(3, () -> call(client, more - 1));
     }
+  }
+
+  /** A refusal says that the request never takes effect, and an error says nothing. */
+  private void turnDown(Step served, Request request, int op) {
+    String kind = simulation.oneOf(List.of("refused", "refused", "error"));
+    if (kind.equals("error") ? simulation.chance(50) : bug == StoreBug.APPLIES_REFUSED_REQUEST) {
+      simulation.later(() -> serve(request));
+    }
+    served.send(
+        request.call.process,
+        fields("kind", kind, "op", op),
+        simulation.chance(8),
+        _ -> {
+          if (kind.equals("refused")) {
+            turnedDown.add(request);
+          }
+        });
   }
 
   private int serve(Request request) {
@@ -150,7 +198,12 @@ final class RegisterSimulator {
     return !KEYS.stream()
         .allMatch(
             key ->
-                linearizes(requests.stream().filter(it -> it.key.equals(key)).toList(), 0, order));
+                linearizes(
+                    requests.stream()
+                        .filter(it -> it.key.equals(key) && !turnedDown.contains(it))
+                        .toList(),
+                    0,
+                    order));
   }
 
   private boolean linearizes(List<Request> left, int held, BiPredicate<Step, Step> order) {

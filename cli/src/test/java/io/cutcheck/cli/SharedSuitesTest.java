@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The suites in {@code suites/}, which users include. */
 class SharedSuitesTest {
   private static final Path SUITES = Ran.REPOSITORY.resolve("suites");
+  private static final String EXCLUSIVE = "{\"init\":{\"mode\":{\"x\":\"exclusive\"}}}\n";
 
   @ParameterizedTest
   @CsvSource({
@@ -107,22 +108,22 @@ class SharedSuitesTest {
       delimiter = '|',
       textBlock =
           """
-          2 | {"set":{"holder":{"x":"t1","y":"t2"},"t1_wants":"y","t2_wants":"x"}}
-          0 | {"init":{"waits":{}}} {"set":{"holder":{"x":"t1"}}}
-          0 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":""}}} {"set":{"holder":{"x":""}}}
-          0 | {"set":{"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":2},"waits":{"2":0}}}
-          0 | {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}}
+          2 | {"set":{"mode":{"x":"exclusive","y":"exclusive"},"holder":{"x":"t1","y":"t2"},"t1_wants":"y","t2_wants":"x"}}
+          0 | {"init":{"waits":{}}} {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"}}}
+          0 | {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":""}}} {"set":{"mode":null,"holder":{"x":""}}}
+          0 | {"set":{"mode":{"5":"exclusive"},"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":2},"waits":{"2":0}}} {"set":{"mode":null,"holder":{"5":0}}}
+          0 | {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}}
+          0 | {"set":{"mode":{"0":"exclusive"},"holder":{"0":1},"waits":{"0":0}}} {"set":{"holder":{"0":0},"waits":{"0":null}}} {"set":{"holder":{"0":null}}} {"set":{"holder":{"0":2}}}
+          0 | {"set":{"mode":{"x":"shared"},"holder":{"a":"t1","b":"t2"},"shares":{"a":"x","b":"x"}}} {"set":{"waits":{"t1":"x"}}}
+          1 | {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"}}} {"set":{"waits":{"t1":"x"}}}
           1 | {"set":{"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
-          0 | {"set":{"holder":{"x":"t1","y":"t1"},"waits":{"t2":"x","t3":"y"}}} {"set":{"waits":{"t2":null,"t3":null}}} {"set":{"holder":{"x":"t2"}}} {"set":{"holder":{"y":"t3"}}}
-          1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"}}}
-          1 | {"set":{"holder":{"x":"t0"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"}}}
-          1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {"set":{"holder":{"x":null}}} {"set":{"holder":{"x":"t1"}}} {} {} {} {} {} {"set":{"holder":{"x":"t2"}}}
-          1 | {"set":{"holder":{"x":"t0"},"waits":{"t1":"x","t2":"x"}}} {"set":{"holder":{"x":"t1"},"waits":null}} {"set":{"holder":{"x":"t2"}}}
-          0 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":{"t2":null}}} {} {} {} {} {} {} {"set":{"holder":{"x":"t2"}}}
+          1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {"set":{"holder":{"x":"t2","y":"t3"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
+          1 | {"set":{"mode":{"y":"exclusive"},"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
+          1 | {"set":{"mode":{"x":"read","y":"exclusive"},"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
+          1 | {"set":{"mode":{"x":"shared","y":"exclusive"},"holder":{"g":"t1","y":"t3"},"shares":{"g":"x"}}} {"set":{"holder":{"g":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
           1 | {"set":{"holder":{"0":1,"8":3}}} {"set":{"holder":{"0":2}}} {"set":{"waits":{"3":0,"1":8}}}
-          1 | {"set":{"holder":{"7":0,"8":3}}} {"set":{"holder":{"7":2}}} {"set":{"waits":{"3":7,"0":8}}}
-          0 | {"set":{"holder":{"0":1},"waits":{"0":0}}} {"set":{"holder":{"0":0},"waits":{"0":null}}} {"set":{"holder":{"0":null}}} {"set":{"holder":{"0":2}}}
-          0 | {"set":{"holder":{"5":1},"waits":{"2":5}}} {"set":{"holder":{"5":0}}} {"set":{"holder":{"5":3}}}
+          1 | {"set":{"mode":{"8":"exclusive"},"holder":{"7":0,"8":3}}} {"set":{"mode":{"7":"exclusive"},"holder":{"7":2}}} {"set":{"waits":{"3":7,"0":8}}}
+          1 | {"set":{"mode":{"0":"shared","8":"exclusive"},"holder":{"8":3,"20":0,"21":2},"shares":{"20":0,"21":0}}} {"set":{"waits":{"3":0,"0":8}}}
           """)
   void theDeadlockSuitesPassOnlyWhatTheyCanSee(int exit, String lines, @TempDir Path run)
       throws IOException {
@@ -227,6 +228,128 @@ class SharedSuitesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"register, *_some_schedule", "isolation, *"})
+  void heartbeatsDoNotHideTheSkew(String suite, String only, @TempDir Path run) throws IOException {
+    String operation =
+        """
+        {"ts":%d,"label":"begin","set":{"txn":#,"read":null,"wrote":null},"send":[{"id":"q#","to":"@","data":{"kind":"%s","op":#,"key":"x","value":%d}}]}
+        {"recv":["q#"],"send":[{"id":"a#","to":"@","data":{"kind":"ok","op":#,"value":%3$d}}]}
+        {"ts":%1$d,"recv":["a#"],"label":"commit","set":{"%4$s":{"x":%3$d}}}
+        """;
+    String beat = "{\"send\":[{\"id\":\"h%d.%d\",\"to\":\"c%d\"}]}\n{\"recv\":[\"h%1$d.%3$d\"]}\n";
+    List<StringBuilder> logs = List.of(new StringBuilder(), new StringBuilder());
+    for (int op = 2; op <= 60; op++) {
+      boolean reads = op % 2 == 1;
+      logs.get(op % 2)
+          .append(
+              operation
+                  .formatted(10 * op, reads ? "get" : "put", op / 2, reads ? "read" : "wrote")
+                  .replace("#", String.valueOf(op))
+                  .replace("@", "c" + op % 2));
+      if (op % 5 == 0) {
+        logs.getFirst().append(beat.formatted(op, 0, 1));
+        logs.getLast().append(beat.formatted(op, 1, 0));
+      }
+    }
+    Files.writeString(run.resolve("c0.jsonl"), logs.getFirst());
+    Files.writeString(run.resolve("c1.jsonl"), logs.getLast());
+    String file = "--suite=" + SUITES.resolve(suite + ".toml");
+
+    Ran checked = cutcheck("check", run, file, "--only=*_ordered", "--only", only, "--skew=100");
+
+    assertThat(checked.exit()).as(checked.out()).isZero();
+    assertThat(cutcheck("check", run, file, "--only=*_ordered").exit()).isOne();
+  }
+
+  /** c1 reads x at the first version, and commits with the second in its map. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, select, serializability, 0",
+    "0, 1, select, serializability, 1",
+    "0, 1, select, snapshot_isolation, 1",
+    "0, 1, select, read_committed, 0",
+    "7, 1, select, read_committed, 1",
+    "0, 1, begin, serializability, 0"
+  })
+  void eachReadOfTheAttemptThatCommitsCounts(
+      int first, int second, String between, String level, int exit, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("c1.jsonl"),
+        """
+        {"label":"begin","set":{"txn":1}}
+        {"label":"select","set":{"read":{"x":%d}}}
+        {"label":"%s","set":{"read":null}}
+        {"label":"commit","set":{"read":{"x":%d}}}
+        {"end":4}
+        """
+            .formatted(first, between, second));
+    Files.writeString(
+        run.resolve("c2.jsonl"),
+        """
+        {"label":"begin","set":{"txn":2}}
+        {"label":"commit","set":{"wrote":{"x":1}}}
+        {"end":2}
+        """);
+    String suite = "--suite=" + SUITES.resolve("isolation.toml");
+
+    Ran checked = cutcheck("check", run, suite, "--only=only_*", "--only", level, "--strict");
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  /** Nobody has read version 2, so it may never have been made. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "1, 1", "0, 1"})
+  void aVersionInDoubtDoesNotHideTheNext(int seen, int exit, @TempDir Path run) throws IOException {
+    Files.writeString(
+        run.resolve("c1.jsonl"),
+        """
+        {"label":"begin","set":{"txn":1}}
+        {"label":"commit","set":{"wrote":{"x":1}}}
+        {"label":"begin","set":{"txn":2,"wrote":null}}
+        {"label":"unknown","set":{"wrote":{"x":2}}}
+        {"label":"begin","set":{"txn":3,"wrote":null}}
+        {"label":"commit","set":{"wrote":{"x":3}}}
+        {"label":"begin","set":{"txn":4,"wrote":null}}
+        {"label":"commit","set":{"read":{"x":%d}}}
+        {"end":8}
+        """
+            .formatted(seen));
+
+    Ran checked = cutcheck("check", run, "--suite", SUITES.resolve("isolation.toml"), "--strict");
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  /** The banks are told of the transaction, and then asked to prepare without any fields. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void aRequestToPrepareNeedsNoFields(boolean arrives, int exit, @TempDir Path run)
+      throws IOException {
+    String bank =
+        """
+        {"recv":["w#"],"set":{"txn":{"t1":""}}}
+        {"recv":["p#"],"set":{"txn":{"t1":"prepared"}},"send":[{"id":"v#","to":"coordinator"}]}
+        {"recv":["d#"],"set":{"txn":{"t1":"committed"}}}
+        """;
+    Files.writeString(run.resolve("bank-a.jsonl"), bank.replace('#', 'a'));
+    Files.writeString(run.resolve("bank-b.jsonl"), arrives ? bank.replace('#', 'b') : "{}");
+    Files.writeString(
+        run.resolve("coordinator.jsonl"),
+        """
+        {"send":[{"id":"wa","to":"bank-a","data":{"kind":"work","txn":"t1"}},{"id":"wb","to":"bank-b","data":{"kind":"work","txn":"t1"}}]}
+        {"send":[{"id":"pa","to":"bank-a"},{"id":"pb","to":"bank-b"}]}
+        {"recv":["va"%s],"set":{"decision":{"t1":"commit"}},"send":[{"id":"da","to":"bank-a"},{"id":"db","to":"bank-b"}]}
+        """
+            .formatted(arrives ? ",\"vb\"" : ""));
+
+    Ran checked = cutcheck("check", run, "--suite", SUITES.resolve("two-phase-commit.toml"));
+
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @ParameterizedTest
   @CsvSource({"commit, 0", "committed, 0", "vote_request, 1"})
   void aDecisionIsNoUnknownRequestToPrepare(String kind, int exit, @TempDir Path run)
       throws IOException {
@@ -311,17 +434,17 @@ class SharedSuitesTest {
         {"set":{"waits":{"t1":"x"}}} {"set":{"holder":{"x":"t1"},"waits":null}}
         {"set":{"waits":{"t2":"x"}}} {"set":{"holder":{"x":"t2"},"waits":null}}
         """;
-    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, handovers.repeat(7500), run);
+    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, EXCLUSIVE + handovers.repeat(7500), run);
   }
 
   @Test
   void thousandsOfLateGrantsAreDecided(@TempDir Path run) throws IOException {
     String handovers =
         """
-        {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {}
-        {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}} {"set":{"waits":null}} {}
+        {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {} {} {} {} {} {} {} {}
+        {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}} {"set":{"waits":null}} {} {} {} {} {} {} {} {}
         """;
-    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, handovers.repeat(1500), run);
+    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, EXCLUSIVE + handovers.repeat(1500), run);
   }
 
   @Test

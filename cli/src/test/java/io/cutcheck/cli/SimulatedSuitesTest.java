@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Glob;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SimulatedSuitesTest {
   private static final int RUNS = Integer.getInteger("runs", 40);
   private static final String RECIPE = "cookbook/";
+  private static final String TIMED = "timed/";
 
   @ParameterizedTest
   @EnumSource
@@ -59,7 +61,7 @@ class SimulatedSuitesTest {
   @ParameterizedTest
   @EnumSource
   void sharedLocks(SharedLockSimulator.SharingBug bug) throws Exception {
-    compare(bug, it -> new SharedLockSimulator(it, bug).play());
+    compare(bug, it -> new SharedLockSimulator(it, bug).play(), "deadlock", "deadlock-detector");
   }
 
   @ParameterizedTest
@@ -82,7 +84,7 @@ class SimulatedSuitesTest {
     for (int seed = 0; seed < (healthy ? 3 * RUNS : RUNS); seed++) {
       Simulation simulation = new Simulation(seed * 100L + bug.ordinal());
       List<Truth> truths = system.apply(simulation);
-      everBroken |= truths.stream().anyMatch(Truth::broken);
+      everBroken |= truths.stream().anyMatch(it -> it.broken() && !it.isPremise());
       judge(simulation.run(bug + ", seed " + seed), truths, questions, healthy);
     }
     assertThat(everBroken).as("whether %s breaks a property in some run", bug).isEqualTo(!healthy);
@@ -123,7 +125,10 @@ class SimulatedSuitesTest {
       Suite suite =
           Suite.parse(Files.readString(Ran.REPOSITORY.resolve("suites/" + name + ".toml")));
       // As a cluster gets it.
-      Suite.parse(suite.toToml()).questions().forEach(it -> questions.put(it.name(), it));
+      for (Question question : Suite.parse(suite.toToml()).questions()) {
+        questions.put(question.name(), question);
+        questions.put(TIMED + question.name(), question.withSkew(ClockSkew.parse("10")));
+      }
     }
     for (Document.Block block : Document.read("docs/cookbook.md").blocks()) {
       if (block.text().contains("\nquery = ")) {
