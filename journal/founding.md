@@ -38,5 +38,8 @@ After a mistaken `init`, the first cluster's nodes no longer stop the second. Th
 
 ## Found on the way
 
+Keepers no longer follow a blank leader, so they heard of the new cluster half a second after its first blocks. A crash in between left holders that looked like restored copies, and no leader could start.
+Seed 0 of `LogHistoriesTest` found it. A leader now writes no third block before all holders but one have heard of the cluster.
+
 A holder's late refusal of a block outlasted the rebuild that it had caused, and stopped the rebuilt cluster once more, though that disk had been emptied. Other timing in
 `RebuildTest.aNodeThatKnowsOnlyEarlierRestoresUndoesNothing` showed it. The first block of a rebuild now drops it.

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class Leader implements KeeperRole {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
+  private static final Duration ASK_HOLDERS_EVERY = Duration.ofMillis(50);
 
   /** What keeps this keeper from starting may not keep another. */
   private static final Duration LONGEST_START = Duration.ofSeconds(10);
@@ -132,7 +133,7 @@ final class Leader implements KeeperRole {
         } else {
           start.run();
           blank = false;
-          serve(chain);
+          serve(chain, start);
           return;
         }
       } catch (Diverged | WentBack evidence) {
@@ -159,9 +160,13 @@ final class Leader implements KeeperRole {
   }
 
   /** Any failure but evidence ends the term, since the next leader starts from a known state. */
-  private void serve(ChainWriter chain) throws IOException, InterruptedException {
+  private void serve(ChainWriter chain, LeaderStart start)
+      throws IOException, InterruptedException {
     try (var loop = new CommandLoop(context, session, chain, inbox)) {
       show(null);
+      while (!session.hasEnded() && inbox.evidence() == null && start.awaitsHolders()) {
+        context.clock().sleep(ASK_HOLDERS_EVERY);
+      }
       loop.run(givesWay);
     } catch (Diverged | WentBack evidence) {
       throw evidence;

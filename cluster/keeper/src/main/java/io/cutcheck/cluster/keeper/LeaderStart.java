@@ -107,22 +107,31 @@ final class LeaderStart {
    * what followed. Nobody has heard of a history before its first two blocks are confirmed.
    */
   private void requireHoldersThatRemember(LogBlock head) throws IOException, InterruptedException {
-    if (head.position() - head.base().position() <= 2) {
-      return;
-    }
-    List<String> holders = context.archive().presentHolders(head);
-    var shown = context.ask(holders, LogCall.SIGHTINGS, context.keeper());
-    List<String> unsure =
-        holders.stream()
-            .filter(
-                node -> !shown.containsKey(node) || !shown.get(node).remembers(head.id().cluster()))
-            .toList();
+    List<String> unsure = isAmongFirstBlocks(head) ? List.of() : holdersUnaware(head);
     if (unsure.size() > 1) {
       throw new Unavailable(
           "the catalog may have gone back: the holders "
               + unsure
               + " are away, or their archives are restored copies");
     }
+  }
+
+  /** Whether a further block would leave a history from which no leader could start just now. */
+  boolean awaitsHolders() throws IOException, InterruptedException {
+    LogBlock head = chain.head().block();
+    return isAmongFirstBlocks(head) && holdersUnaware(head).size() > 1;
+  }
+
+  private static boolean isAmongFirstBlocks(LogBlock head) {
+    return head.position() - head.base().position() <= 2;
+  }
+
+  private List<String> holdersUnaware(LogBlock head) throws IOException, InterruptedException {
+    List<String> holders = context.archive().presentHolders(head);
+    var shown = context.ask(holders, LogCall.SIGHTINGS, context.keeper());
+    return holders.stream()
+        .filter(node -> !shown.containsKey(node) || !shown.get(node).remembers(head.id().cluster()))
+        .toList();
   }
 
   private void requireAllSightings() throws IOException, InterruptedException {
