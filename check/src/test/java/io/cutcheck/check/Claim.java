@@ -4,6 +4,7 @@ import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Proof;
@@ -48,8 +49,9 @@ public record Claim(
             .level()
             .name();
       }
+      List<String> warnings = new Fitter(claim.trace()).fit(claim.question()).warnings();
       Verdict verdict =
-          Verdict.of(claim.question(), claim.outcome(), List.of())
+          Verdict.of(claim.question(), claim.outcome(), warnings)
               .withDetail(Verifier.PROOF, claim.proof());
       var level = new StringBuilder();
       try {
