@@ -22,6 +22,23 @@ log that was left out rejected some sound run, and the other way round. Three su
 - **Logs that are acknowledged get a warning.** That holds for stored runs, and for the same logs sent again under their name. Clients up to 3.1 left harmless binary files out of the tar, so a node can't tell a file that is new from one that it never saw. With no warning, a run that 2.1 stored with a misnamed log would pass `--strict`.
 - **Files among runs are still told by their first bytes** (`FileSignature`), since `submit 'night/*'` must pass over a chart or a report, and no manifest speaks for that folder.
 
+## The libraries' manifest
+
+`RunLog` always wrote one. Logs that separate programs open had none unless somebody sealed the folder.
+
+| option | why not, or why |
+| --- | --- |
+| write it when a log opens | its counts are wrong until the end, so a killed run is rejected, or sealed with no event |
+| each log adds its own count when it closes | needs a lock across languages and machines |
+| the last log to close writes all the counts | chosen. It says no more than the `end` lines, so it seals no run that was unsealed |
+
+Whoever has written looks at the logs again, and writes again if they differ, so a stale writer mends what it has overwritten. Each close reads the tails of the logs up to the first that has not ended.
+
+## A manifest's skew
+
+A question now tells a skew that nobody has stated from a stated `inf`, and `Question.on` resolves it against the run. The digest of a run takes the skew in only if there is one, so stored digests stay.
+A night's wording of a question is `inf` for both, as it was stored.
+
 ## What it costs
 
 An empty file named like an archive is text, and no longer rejects a run. Neither does an archive in base64. A manifest catches both.

@@ -14,6 +14,7 @@ import uuid
 from pathlib import Path
 
 from .log_files import mark_incomplete, mark_unstarted, pending_mark, require_complete, unmark_unstarted, whole_lines
+from .manifest import seal_if_all_ended
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
@@ -230,7 +231,7 @@ class ProcessLog:
     def close(self):
         """Ends the log with its number of events, unless a child process has taken it over.
 
-        Logging to it afterwards fails, and its run then lacks that event.
+        Logging to it afterwards fails, and its run then lacks that event. The last log of a run to end writes its manifest.
         """
         self._in_turn(self._end)
 
@@ -241,6 +242,8 @@ class ProcessLog:
             require_complete(self._path)
             if not (self._file.closed or self._ended) and self._path.stat().st_size == self._size:
                 self._write({"end": self._events})
+                if not self._run_has_ended:
+                    seal_if_all_ended(self._path.parent)
 
     def __enter__(self):
         return self

@@ -1,12 +1,12 @@
 """The folder of one run."""
 
 import contextlib
-import json
 import re
 import threading
 from pathlib import Path
 
 from .log_files import require_all_complete, whole_lines
+from .manifest import write_manifest
 from .process_log import ProcessLog, starts_a_log
 
 _NO_EVENT = re.compile(rb'\s*(\{\s*"(init|end)"|$)')
@@ -60,13 +60,8 @@ def seal(folder):
     """Records how long each log is, so that cutcheck notices if one is later lost or cut short.
 
     Call it once all processes have ended, killed ones included. It raises OSError if a log lacks
-    an event. A manifest that is there keeps its tags, and no process or event that it counts is forgotten.
+    an event. A manifest that is there keeps its tags and its skew, and no process or event that it counts is forgotten.
     """
     require_all_complete(Path(folder))
-    path = Path(folder, "manifest.json")
-    manifest = json.loads(path.read_bytes()) if path.exists() else {}
-    lengths = manifest.setdefault("processes", {})
-    for log in sorted(Path(folder).glob("*.jsonl")):
-        events = sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line))
-        lengths[log.stem] = max(events, lengths.get(log.stem, 0))
-    path.write_text(json.dumps(manifest) + "\n")
+    logs = Path(folder).glob("*.jsonl")
+    write_manifest(Path(folder), {log.stem: sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line)) for log in logs})

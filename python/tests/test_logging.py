@@ -123,6 +123,46 @@ def test_a_whole_last_line_needs_no_line_break(tmp_path):
     check(tmp_path, "possibly count(true for e in events) == 3", expect="held")
 
 
+def test_the_last_of_separate_logs_to_end_writes_the_manifest(tmp_path):
+    (tmp_path / "core").write_bytes(bytes(9))
+    a, b = ProcessLog(tmp_path, "a"), ProcessLog(tmp_path, "b")
+    a.set(x=1)
+    a.close()
+    assert not (tmp_path / "manifest.json").exists()
+    b.close()
+    check(tmp_path, "possibly false")
+
+    resumed = ProcessLog(tmp_path, "a", resume=True)
+    with pytest.raises(CheckFailed, match="truncated"):
+        check(tmp_path, "possibly false")
+    resumed.close()
+    check(tmp_path, "possibly false")
+
+
+def _live_briefly(folder, name, start):
+    start.wait()
+    ProcessLog(folder, name).close()
+
+
+def test_programs_that_start_and_end_at_once_are_all_in_the_manifest(tmp_path):
+    context = multiprocessing.get_context("fork")
+    for folder in (tmp_path / str(n) for n in range(50)):
+        start = context.Barrier(4)
+        programs = [context.Process(target=_live_briefly, args=(folder, name, start)) for name in "abcd"]
+        for program in programs:
+            program.start()
+        for program in programs:
+            program.join()
+        assert json.loads((folder / "manifest.json").read_text()) == {"processes": dict.fromkeys("abcd", 0)}
+
+
+def test_sealing_keeps_a_skew_exactly(tmp_path):
+    (tmp_path / "manifest.json").write_text('{"skew": 1.00000000000000000001}')
+    ProcessLog(tmp_path, "a").close()
+    seal(tmp_path)
+    assert (tmp_path / "manifest.json").read_text() == '{"skew": 1.00000000000000000001, "processes": {"a": 0}}\n'
+
+
 def test_sealing_forgets_nothing_that_a_manifest_says(tmp_path):
     manifest = tmp_path / "manifest.json"
     manifest.write_text('{"tags": {"seed": 7}, "processes": {"a": 5, "lost": 1}}')
@@ -195,7 +235,7 @@ def test_a_program_may_resume_the_log_that_it_could_not_start(tmp_path):
     with pytest.raises(FileExistsError):
         ProcessLog(tmp_path, "a")
     ProcessLog(tmp_path, "a", resume=True).close()
-    assert os.listdir(tmp_path) == ["a.jsonl"]
+    assert sorted(os.listdir(tmp_path)) == ["a.jsonl", "manifest.json"]
 
 
 def test_a_flag_without_a_name_does_not_remove_its_key(tmp_path):

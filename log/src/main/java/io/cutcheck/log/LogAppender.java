@@ -126,6 +126,9 @@ final class LogAppender {
         if (!Objects.equals(identity, identityAt(path))) {
           throw new IllegalStateException(path + " was replaced while it was being written");
         }
+        if (!runHasEnded) {
+          ManifestFile.sealIfAllEnded(path.toAbsolutePath().getParent());
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -10,15 +10,31 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads back a log, after the process that wrote it has ended or died. */
 final class LogRecovery {
   private static final Pattern NO_EVENT = Pattern.compile("\\s*(\\{\\s*\"(init|end)\"|$)");
   private static final String END = "{\"end\"";
+  private static final Pattern LAST_LINE =
+      Pattern.compile("(?:\\A|\\n)\\{\\s*\"end\"\\s*:\\s*(\\d{1,18})\\s*}\\s*\\z");
+  private static final int TAIL_BYTES = 128;
 
   private LogRecovery() {}
+
+  /** What its {@code end} says, if it has one. Changes nothing, since its writer may be alive. */
+  static OptionalLong endOf(Path log) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "r")) {
+      file.seek(Math.max(0, file.length() - TAIL_BYTES));
+      byte[] tail = new byte[TAIL_BYTES];
+      int count = Math.max(0, file.read(tail));
+      Matcher end = LAST_LINE.matcher(new String(tail, 0, count, StandardCharsets.ISO_8859_1));
+      return end.find() ? OptionalLong.of(Long.parseLong(end.group(1))) : OptionalLong.empty();
+    }
+  }
 
   static long countEvents(Path log) throws IOException {
     removeTornLine(log);

@@ -1,11 +1,12 @@
 package io.cutcheck.log;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads a JSON object whose numbers are all integers: a line of this library, or a manifest. */
+/** Reads a JSON object: a line of this library, or a manifest. */
 final class MiniJsonReader {
   private final String text;
   private int at;
@@ -79,7 +80,14 @@ final class MiniJsonReader {
     if (word.equals("true") || word.equals("false")) {
       return Boolean.valueOf(word);
     }
-    return word.equals("null") ? null : Long.valueOf(word);
+    if (word.equals("null")) {
+      return null;
+    }
+    try {
+      return Long.valueOf(word);
+    } catch (NumberFormatException notAnInteger) {
+      return new BigDecimal(word);
+    }
   }
 
   private char next() {

@@ -224,7 +224,7 @@ public final class ProcessLog implements AutoCloseable {
 
   /**
    * Ends the log with its number of events. Logging to it afterwards fails, and its run then lacks
-   * that event.
+   * that event. The last log of a run to end writes its manifest.
    *
    * @throws IllegalStateException if an event is missing from it; it then is left unsealed
    */

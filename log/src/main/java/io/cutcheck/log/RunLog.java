@@ -14,8 +14,6 @@ import java.util.TreeMap;
  * ProcessLog#open}. Safe for use by many threads.
  */
 public final class RunLog implements AutoCloseable {
-  private static final String MANIFEST = "manifest.json";
-
   private final Path folder;
   private final Map<String, ProcessLog> logs = new TreeMap<>();
   private boolean closed;
@@ -92,42 +90,16 @@ public final class RunLog implements AutoCloseable {
   /**
    * Records how long each log is, so that cutcheck notices if one is later lost or cut short. Call
    * it once all processes have ended. If one was killed while it wrote a line, that line is
-   * removed. A manifest that is there keeps its tags, and no process or event that it counts is
-   * forgotten.
+   * removed. A manifest that is there keeps its tags and its skew, and no process or event that it
+   * counts is forgotten.
    *
    * @throws IllegalStateException if a log lacks an event
    */
   public static void seal(Path folder) {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + LogAppender.SUFFIX)) {
-      IncompleteMark.requireNoneIn(folder);
-      Map<String, Long> lengths = new TreeMap<>();
-      Map<String, Object> manifest = earlierManifest(folder.resolve(MANIFEST), lengths);
-      for (Path file : files) {
-        String name = file.getFileName().toString();
-        lengths.merge(
-            name.substring(0, name.length() - LogAppender.SUFFIX.length()),
-            LogRecovery.countEvents(file),
-            Math::max);
-      }
-      manifest.put("processes", lengths);
-      StringBuilder text = new StringBuilder();
-      MiniJsonWriter.write(manifest, text);
-      Files.writeString(folder.resolve(MANIFEST), text.append('\n'));
+    try {
+      ManifestFile.seal(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Map<String, Object> earlierManifest(Path file, Map<String, Long> lengths)
-      throws IOException {
-    try {
-      Map<String, Object> manifest =
-          MiniJsonReader.readObject(Files.exists(file) ? Files.readString(file) : "{}");
-      ((Map<?, ?>) manifest.getOrDefault("processes", Map.of()))
-          .forEach((process, events) -> lengths.put((String) process, (Long) events));
-      return manifest;
-    } catch (IllegalArgumentException | IndexOutOfBoundsException | ClassCastException e) {
-      throw new IllegalStateException(file + " is no manifest; mend or remove it", e);
     }
   }
 }

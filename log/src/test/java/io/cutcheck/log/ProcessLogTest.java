@@ -273,6 +273,51 @@ class ProcessLogTest {
   }
 
   @Test
+  void theLastOfSeparateLogsToEndWritesTheManifest() throws Exception {
+    Path manifest = folder.resolve("manifest.json");
+    Files.write(folder.resolve("core"), new byte[9]);
+    ProcessLog a = ProcessLog.open(folder, "a", Map.of());
+    ProcessLog b = ProcessLog.open(folder, "b", Map.of());
+    a.set("x", 1);
+    a.close();
+    assertThat(manifest).as("while b lives, or if it was killed").doesNotExist();
+    b.close();
+    assertThat(read().sealed()).isTrue();
+
+    ProcessLog resumed = ProcessLog.resume(folder, "a", Map.of());
+    assertThatThrownBy(this::read).hasMessageContaining("truncated");
+    resumed.close();
+    ProcessLog late = ProcessLog.open(folder, "c", Map.of());
+    assertThatThrownBy(this::read).hasMessageContaining("does not name process c");
+    Files.delete(folder.resolve("b.jsonl"));
+    late.close();
+    assertThat(manifest).hasContent("{\"processes\":{\"a\":2,\"b\":0,\"c\":0}}");
+  }
+
+  @Test
+  void logsThatStartAndEndAtOnceAreAllInTheManifest() throws Exception {
+    for (int round = 0; round < 200; round++) {
+      Path run = folder.resolve("run" + round);
+      try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
+        for (String name : List.of("a", "b", "c", "d")) {
+          threads.execute(() -> ProcessLog.open(run, name, Map.of()).close());
+        }
+      }
+      assertThat(run.resolve("manifest.json"))
+          .hasContent("{\"processes\":{\"a\":0,\"b\":0,\"c\":0,\"d\":0}}");
+    }
+  }
+
+  @Test
+  void sealingKeepsASkewExactly() throws Exception {
+    Files.writeString(folder.resolve("manifest.json"), "{\"skew\": 1.00000000000000000001}");
+    ProcessLog.open(folder, "a", Map.of()).close();
+    RunLog.seal(folder);
+
+    assertThat(read().statedSkew().orElseThrow()).isEqualTo("1.00000000000000000001");
+  }
+
+  @Test
   void sealingForgetsNothingThatAManifestSays() throws Exception {
     Path manifest = folder.resolve("manifest.json");
     Files.writeString(
@@ -311,7 +356,7 @@ class ProcessLogTest {
     ProcessLog.open(folder, "a", Map.of()).close();
     assertThatThrownBy(() -> ProcessLog.open(folder, "a", Map.of())).isNotNull();
     ProcessLog.resume(folder, "a", Map.of()).close();
-    assertThat(folder.toFile().list()).containsExactly("a.jsonl");
+    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("a.jsonl", "manifest.json");
   }
 
   @Test
