@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,9 +32,6 @@ import picocli.CommandLine.Parameters;
 final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
   private static final Pattern ADDRESS = Pattern.compile("(?:\\[?(.+?)]?:)?(\\d{1,5})");
   private static final int HIGHEST_PORT = 65_535;
-
-  /** Some SDKs allocate their whole queue at the start. */
-  private static final int QUEUED_SPANS = 1 << 18;
 
   /** A shell adds the signal's number to this. */
   private static final int KILLED_BY_SIGNAL = 128;
@@ -169,7 +165,7 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
     ProcessBuilder shell = new ProcessBuilder("sh", "-c", "exec >&2\n" + command);
     shell.redirectError(ProcessBuilder.Redirect.INHERIT);
     shell.environment().put("OTEL_EXPORTER_OTLP_ENDPOINT", receiver.endpoint().toString());
-    askForEverySpan(shell.environment());
+    SdkEnvironment.askForEverySpan(shell.environment());
     Process process = shell.start();
     process.getOutputStream().close();
     CompletableFuture.anyOf(process.onExit(), stopRequested).join();
@@ -186,16 +182,6 @@ final class ImportOtlpCommand extends ImportCommand.ImportSubcommand {
         importer.recordLoss(commandFailure + ", as after a signal");
       }
     }
-  }
-
-  /** Left alone, an SDK drops what a burst adds to 2,048 waiting spans, and says nothing. */
-  static void askForEverySpan(Map<String, String> environment) {
-    environment.merge(
-        "OTEL_BSP_MAX_QUEUE_SIZE",
-        Integer.toString(QUEUED_SPANS),
-        (theirs, ours) ->
-            theirs.matches("\\d{1,18}") && Long.parseLong(theirs) > QUEUED_SPANS ? theirs : ours);
-    environment.replace("OTEL_TRACES_SAMPLER", "always_on");
   }
 
   private InetSocketAddress address() {

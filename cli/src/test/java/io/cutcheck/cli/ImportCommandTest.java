@@ -129,13 +129,27 @@ class ImportCommandTest {
   }
 
   @Test
+  void spansThatNobodyHasCountedSealNoRunUnlessTheUserVouchesForThem() {
+    for (String accepted : List.of("odd-times", "uncounted-spans")) {
+      Path run = scratch.resolve(accepted);
+      cutcheck(
+          "import", "otlp", "--listen", "0", "--accept", accepted, "--out", run, "--exec", EXPORT);
+      Ran checked = cutcheck("check", run, "--json", "--strict", "--query", "possibly false");
+
+      boolean isVouchedFor = "uncounted-spans".equals(accepted);
+      assertThat(checked.out()).contains("\"sealed\":" + isVouchedFor);
+      assertThat(checked.exit()).isEqualTo(isVouchedFor ? 0 : 2);
+    }
+  }
+
+  @Test
   void theCommandsSdkIsToldToKeepEverySpan() {
     String burst = "test $OTEL_BSP_MAX_QUEUE_SIZE -gt 100000 && " + EXPORT;
     var environment = new HashMap<>(Map.of("OTEL_TRACES_SAMPLER", "traceidratio"));
 
     Ran ran =
         cutcheck("import", "otlp", "--listen", "0", "--out", scratch.resolve("r"), "--exec", burst);
-    ImportOtlpCommand.askForEverySpan(environment);
+    SdkEnvironment.askForEverySpan(environment);
 
     assertThat(ran.exit()).as(ran.err()).isZero();
     assertThat(environment).containsEntry("OTEL_TRACES_SAMPLER", "always_on");
@@ -191,7 +205,9 @@ class ImportCommandTest {
 
   private boolean sealsRunOf(Path exports) throws Exception {
     Path run = Files.createTempDirectory(scratch, "run");
-    assertThat(cutcheck("import", "otlp", exports, "--out", run).exit()).isZero();
+    assertThat(
+            cutcheck("import", "otlp", exports, "--accept", "uncounted-spans", "--out", run).exit())
+        .isZero();
     return cutcheck("check", run, "--strict", "--query", "possibly false").exit() == 0;
   }
 

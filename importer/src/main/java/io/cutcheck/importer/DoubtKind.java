@@ -8,6 +8,8 @@ public enum DoubtKind {
   LOST_EVENTS,
   /** A span names a caller or a link that is not in the input, and may be no part of the test. */
   ABSENT_CALLERS,
+  /** Nothing shows that all the spans of a service have reached the listener. */
+  UNCOUNTED_SPANS,
   GUESSED_ORDER,
   ODD_TIMES,
   MERGED_INSTANCES,
@@ -19,7 +21,7 @@ public enum DoubtKind {
 
   /** Whether a run with this doubt can't be sealed. */
   boolean lacksEvents() {
-    return this == LOST_EVENTS || this == ABSENT_CALLERS;
+    return this == LOST_EVENTS || this == ABSENT_CALLERS || this == UNCOUNTED_SPANS;
   }
 
   /** Whether a user who knows the system can rule it out. */

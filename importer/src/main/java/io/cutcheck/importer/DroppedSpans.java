@@ -8,10 +8,13 @@ import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
+import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
+import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
+import io.opentelemetry.proto.resource.v1.Resource;
 import java.io.IOException;
 import java.util.Set;
 
-/** Reads the metrics in which an SDK counts the spans that it has dropped. */
+/** Reads the metrics in which an SDK counts the spans that it has started and dropped. */
 final class DroppedSpans {
   private static final Set<String> COUNTERS =
       Set.of(
@@ -19,35 +22,50 @@ final class DroppedSpans {
           "otel.sdk.processor.span.processed",
           "otel.sdk.exporter.span.exported",
           "otlp.exporter.exported",
-          "otel.sdk.span.started");
+          SpanCounts.METRIC);
 
   private DroppedSpans() {}
 
   /** In an export of metrics, in any encoding. */
-  static void findInExport(String source, byte[] export, ImportDoubts doubts)
+  static void findInExport(String source, byte[] export, SpanCounts counts, ImportDoubts doubts)
       throws ImportException, IOException {
     byte[] bytes = new Decompressor(source, OtlpLimits.REQUEST.bytes()).decompress(export);
     if (COUNTERS.stream().noneMatch(new String(bytes, ISO_8859_1)::contains)) {
       return;
     }
     try {
-      MetricsData.parseFrom(bytes).getResourceMetricsList().stream()
-          .flatMap(resource -> resource.getScopeMetricsList().stream())
-          .flatMap(scope -> scope.getMetricsList().stream())
-          .forEach(metric -> find(source, metric, doubts));
+      for (ResourceMetrics resource : MetricsData.parseFrom(bytes).getResourceMetricsList()) {
+        for (ScopeMetrics scope : resource.getScopeMetricsList()) {
+          for (Metric metric : scope.getMetricsList()) {
+            find(source, metric, doubts);
+            counts.add(resource.getResource(), metric);
+          }
+        }
+      }
     } catch (InvalidProtocolBufferException notProtobuf) {
-      OtlpDecoder.decode(source, bytes, OtlpLimits.REQUEST, doubts);
+      var spans = new SpanReader(source, doubts);
+      new OtlpJsonDecoder(source, OtlpLimits.REQUEST, spans, counts, doubts)
+          .decode(LosslessText.of(bytes));
     }
   }
 
-  static void findInJson(String source, JsonNode resourceMetrics, ImportDoubts doubts)
+  static void findInJson(
+      String source, JsonNode resourceMetrics, SpanCounts counts, ImportDoubts doubts)
       throws ImportException {
-    for (JsonNode named : resourceMetrics.findParents("name")) {
-      if (COUNTERS.contains(named.path("name").asText())) {
-        Metric.Builder metric = Metric.newBuilder();
-        new JsonMessageReader(source, source, new ImportDoubts())
-            .fill(metric, named, new JsonMessageReader.JsonPath(null, "metrics"));
-        find(source, metric.build(), doubts);
+    var reader = new JsonMessageReader(source, source, new ImportDoubts());
+    var path = new JsonMessageReader.JsonPath(null, "metrics");
+    for (JsonNode ofResource : resourceMetrics) {
+      for (JsonNode named : ofResource.findParents("name")) {
+        if (COUNTERS.contains(named.path("name").asText())) {
+          Metric.Builder metric = Metric.newBuilder();
+          reader.fill(metric, named, path);
+          Resource.Builder resource = Resource.newBuilder();
+          if (ofResource.hasNonNull("resource")) {
+            reader.fill(resource, ofResource.get("resource"), path);
+          }
+          find(source, metric.build(), doubts);
+          counts.add(resource.build(), metric.build());
+        }
       }
     }
   }

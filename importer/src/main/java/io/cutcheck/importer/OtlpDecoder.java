@@ -31,7 +31,7 @@ final class OtlpDecoder {
     decompressor = new Decompressor(source, limits.bytes());
     spans = new SpanReader(source, doubts);
     protobuf = new OtlpProtobufDecoder(source, limits, spans);
-    json = new OtlpJsonDecoder(source, limits, spans, doubts);
+    json = new OtlpJsonDecoder(source, limits, spans, new SpanCounts(), doubts);
   }
 
   static List<OtlpSpan> decode(String source, byte[] input, OtlpLimits limits, ImportDoubts doubts)

@@ -20,6 +20,7 @@ public final class OtlpImporter {
 
   private final SpanSet spans = new SpanSet();
   private final ImportDoubts inputDoubts = new ImportDoubts();
+  private final SpanCounts counts = new SpanCounts();
   private long bytesLeft;
   private int refusals;
   private String firstRefusal;
@@ -46,6 +47,7 @@ public final class OtlpImporter {
       case SavedExports.LOSS -> recordLoss(Files.readString(file));
       case SavedExports.UNFINISHED -> recordLoss("the listener could not save an export");
       case SavedExports.LISTENING -> recordLoss("the listener died before the end of the run");
+      case SavedExports.UNCOUNTED -> doubtUncounted("its services");
       default -> add(file.toString(), Files.readAllBytes(file));
     }
   }
@@ -68,10 +70,10 @@ public final class OtlpImporter {
     inputDoubts.addAll(doubts);
   }
 
-  /** Keeps only whether an SDK says that it has dropped spans. */
+  /** Keeps only what an SDK says of the spans that it has started and dropped. */
   synchronized void addMetrics(String source, byte[] export) throws ImportException, IOException {
     ImportDoubts doubts = new ImportDoubts();
-    DroppedSpans.findInExport(source, export, doubts);
+    DroppedSpans.findInExport(source, export, counts, doubts);
     if (!doubts.warnings().isEmpty()) {
       recordLoss("an SDK's metrics count spans that it has dropped; raise OTEL_BSP_MAX_QUEUE_SIZE");
     }
@@ -102,11 +104,17 @@ public final class OtlpImporter {
     spans.addAll(added);
   }
 
-  /** Says that no more exports will come, and that each loss has been recorded. */
+  /** Says that no more exports will come. The run is sealed only if each SDK's count is met. */
   public synchronized void endListening() {
+    counts.shortfall(spans.all()).ifPresent(this::recordLoss);
+    List<String> uncounted = counts.uncounted(spans.all());
+    if (!uncounted.isEmpty()) {
+      doubtUncounted(
+          "%.128s%s".formatted(uncounted.getFirst(), uncounted.size() == 1 ? "" : " and others"));
+    }
     try {
       if (saved != null && !unmarked) {
-        saved.endListening();
+        saved.endListening(uncounted.isEmpty());
       }
     } catch (IOException _) {
       // The folder then passes for incomplete, which does no harm to the run.
@@ -136,6 +144,14 @@ public final class OtlpImporter {
       unmarked = true;
       doubtLoss(saved.folder() + " could not be marked as incomplete: " + e.getMessage());
     }
+  }
+
+  private synchronized void doubtUncounted(String processes) {
+    inputDoubts.add(
+        DoubtKind.UNCOUNTED_SPANS,
+        ("an SDK can drop spans in silence, and the listener has no final count from %s, so the run"
+                + " is not sealed; export the SDK's metric %s too, or give --accept %s")
+            .formatted(processes, SpanCounts.METRIC, DoubtKind.UNCOUNTED_SPANS));
   }
 
   private void doubtLoss(String why) {

@@ -25,14 +25,17 @@ final class OtlpJsonDecoder {
   private final String source;
   private final OtlpLimits limits;
   private final SpanReader spans;
+  private final SpanCounts counts;
   private final ImportDoubts doubts;
   private long tokens;
   private boolean otherSignals;
 
-  OtlpJsonDecoder(String source, OtlpLimits limits, SpanReader spans, ImportDoubts doubts) {
+  OtlpJsonDecoder(
+      String source, OtlpLimits limits, SpanReader spans, SpanCounts counts, ImportDoubts doubts) {
     this.source = source;
     this.limits = limits;
     this.spans = spans;
+    this.counts = counts;
     this.doubts = doubts;
   }
 
@@ -96,7 +99,7 @@ final class OtlpJsonDecoder {
         case "result", "trace" -> addRequest(place, value, below);
         case "resourcemetrics" -> {
           otherSignals = true;
-          DroppedSpans.findInJson(source, value, doubts);
+          DroppedSpans.findInJson(source, value, counts, doubts);
         }
         case "resourcelogs", "resourceprofiles" -> otherSignals = true;
         case "dictionary", "metrics" -> {}

@@ -25,6 +25,9 @@ public final class SavedExports {
   /** Is there from the start, until the listener has ended in good order. */
   static final String LISTENING = "listener-has-not-ended";
 
+  /** Is there from the start, until the SDKs' counts have shown that no span is missing. */
+  static final String UNCOUNTED = "spans-are-not-counted";
+
   private final Path folder;
   private int count;
 
@@ -41,6 +44,7 @@ public final class SavedExports {
       Path folder = place.resolve(own.getFileName() + ".exports" + (taken == 0 ? "" : taken + 1));
       try {
         Files.createFile(Files.createDirectory(folder).resolve(LISTENING));
+        Files.createFile(folder.resolve(UNCOUNTED));
         return new SavedExports(folder);
       } catch (FileAlreadyExistsException _) {
         // It has the spans of an earlier import that failed.
@@ -66,7 +70,10 @@ public final class SavedExports {
     write(LOSS, why.getBytes(UTF_8));
   }
 
-  synchronized void endListening() throws IOException {
+  synchronized void endListening(boolean isCounted) throws IOException {
+    if (isCounted) {
+      Files.delete(folder.resolve(UNCOUNTED));
+    }
     Files.delete(folder.resolve(LISTENING));
   }
 

@@ -181,7 +181,7 @@ final class SpanReader {
             || span.getKind() == Span.SpanKind.SPAN_KIND_CONSUMER;
   }
 
-  private Map<String, Object> attributes(List<KeyValue> pairs) {
+  Map<String, Object> attributes(List<KeyValue> pairs) {
     Map<String, Object> attributes = new LinkedHashMap<>();
     for (KeyValue pair : pairs) {
       Object value = value(pair.getValue());

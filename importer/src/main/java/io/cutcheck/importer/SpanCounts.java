@@ -1,0 +1,83 @@
+package io.cutcheck.importer;
+
+import io.cutcheck.importer.OtlpSpan.SpanOrigin;
+import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.metrics.v1.Metric;
+import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
+import io.opentelemetry.proto.resource.v1.Resource;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * How many spans each SDK says that it has started. A span can be dropped without a trace in any
+ * queue, exporter or proxy, so only this number, held against the spans that have arrived, shows
+ * that none was.
+ */
+final class SpanCounts {
+  static final String METRIC = "otel.sdk.span.started";
+
+  private static final int MOST_SERIES = 1 << 16;
+
+  /** A cumulative count keeps its start and grows. Each delta has a start of its own. */
+  private record Series(String process, List<?> identity, long start) {}
+
+  private final Map<Series, Long> started = new HashMap<>();
+
+  void add(Resource resource, Metric metric) throws ImportException {
+    if (!METRIC.equals(metric.getName())) {
+      return;
+    }
+    Map<String, Object> about =
+        new SpanReader(METRIC, new ImportDoubts()).attributes(resource.getAttributesList());
+    String process = SpanOrigin.of(about, "").process();
+    for (NumberDataPoint point : metric.getSum().getDataPointsList()) {
+      if (started.size() == MOST_SERIES) {
+        throw new ImportException("over " + MOST_SERIES + " counts of spans; import a shorter run");
+      }
+      Set<KeyValue> labels = Set.copyOf(point.getAttributesList());
+      started.merge(
+          new Series(process, List.of(about, labels), point.getStartTimeUnixNano()),
+          point.hasAsDouble() ? (long) point.getAsDouble() : point.getAsInt(),
+          Math::max);
+    }
+  }
+
+  /** Which process has sent fewer spans than it has started, if any has. */
+  Optional<String> shortfall(Collection<OtlpSpan> spans) {
+    Map<String, Long> arrived = arrived(spans);
+    return byProcess().entrySet().stream()
+        .filter(it -> arrived.getOrDefault(it.getKey(), 0L) < it.getValue())
+        .findFirst()
+        .map(
+            it ->
+                "%s has started %d spans, by its metric %s, but %d have arrived"
+                    .formatted(
+                        it.getKey(), it.getValue(), METRIC, arrived.getOrDefault(it.getKey(), 0L)));
+  }
+
+  /** The processes with no count, or with one from before their last span. */
+  List<String> uncounted(Collection<OtlpSpan> spans) {
+    Map<String, Long> counts = byProcess();
+    return arrived(spans).entrySet().stream()
+        .filter(it -> counts.getOrDefault(it.getKey(), 0L) < it.getValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Map<String, Long> byProcess() {
+    var counts = new TreeMap<String, Long>();
+    started.forEach((series, count) -> counts.merge(series.process(), count, Long::sum));
+    return counts;
+  }
+
+  private static Map<String, Long> arrived(Collection<OtlpSpan> spans) {
+    var counts = new TreeMap<String, Long>();
+    spans.forEach(span -> counts.merge(span.process(), 1L, Long::sum));
+    return counts;
+  }
+}

@@ -1,0 +1,75 @@
+package io.cutcheck.importer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two spans of web have reached a listener. */
+class SpanCountsTest {
+  private static final String RESOURCE =
+      """
+      "resource":{"attributes":[{"key":"service.name","value":{"stringValue":"%s"}},
+        {"key":"service.instance.id","value":{"stringValue":"1"}}]}
+      """;
+  private static final String SPANS =
+      """
+      {"resourceSpans":[{%s,"scopeSpans":[{"spans":[
+        {"spanId":"1","startTimeUnixNano":"1790000000000000001","endTimeUnixNano":"1790000000000000002"},
+        {"spanId":"2","startTimeUnixNano":"1790000000000000003","endTimeUnixNano":"1790000000000000004"}]}]}]}
+      """;
+  private static final String COUNT =
+      """
+      {"resourceMetrics":[{%s,"scopeMetrics":[{"metrics":[{"name":"otel.sdk.span.started",
+        "sum":{"dataPoints":[{"startTimeUnixNano":"%s","asInt":"%s"}]}}]}]}]}
+      """;
+
+  /** Each count is a service, the start of its series, and a number. */
+  @ParameterizedTest
+  @CsvSource({
+    "web 5 2,",
+    "web 5 1; web 5 2; web 5 2; idle 5 0,",
+    "web 5 1; web 6 1,",
+    "web 5 3, lost-events",
+    "web 5 2; db 5 1, lost-events",
+    "web 5 1, uncounted-spans",
+    "idle 5 0, uncounted-spans"
+  })
+  void theRunIsSealedOnlyIfEveryCountIsMet(String counts, String doubt, @TempDir Path folder)
+      throws Exception {
+    var listener = new OtlpImporter();
+    SavedExports saved = SavedExports.beside(folder.resolve("run"));
+    listener.saveTo(saved);
+    listener.add("spans", SPANS.formatted(RESOURCE.formatted("web")).getBytes(UTF_8));
+    for (String count : counts.split("; ")) {
+      String[] parts = count.split(" ");
+      String export = COUNT.formatted(RESOURCE.formatted(parts[0]), parts[1], parts[2]);
+      listener.addMetrics("metrics", export.getBytes(UTF_8));
+    }
+    listener.endListening();
+    var later = new OtlpImporter();
+    try (Stream<Path> files = Files.list(saved.folder())) {
+      for (Path file : files.toList()) {
+        later.add(file);
+      }
+    }
+
+    for (OtlpImporter importer : List.of(listener, later)) {
+      ImportResult result = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+      String log = result.runs().getFirst().logs().get("web@1.jsonl");
+      if (doubt == null) {
+        assertThat(log).contains("{\"end\":4}");
+        assertThat(result.warnings()).isEmpty();
+      } else {
+        assertThat(log).doesNotContain("{\"end\":");
+        assertThat(result.warnings()).singleElement().asString().endsWith("(" + doubt + ")");
+      }
+    }
+  }
+}
