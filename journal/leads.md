@@ -10,7 +10,6 @@ None is open.
 
 - A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
 - Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
-- Deleting a `RUN+twice` twin may clear a warning that only the twin had.
 
 **Others**
 

@@ -257,3 +257,15 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 | --- | --- | --- |
 | `deadlock-suite-incomplete-on-late-grants` | its control logs no modes, and so fails | `SharedSuitesTest.thousandsOfLateGrantsAreDecided`: as many handovers and the same gap, with a mode |
 | the rows of `theDeadlockSuitesPassOnlyWhatTheyCanSee` that told a handover from sharing by the waits before it | that inference is gone, and `deadlock.toml` fails every run without modes | rows with a mode that is missing, unknown or late, a shared grant that is overwritten, and a lock or transaction 0 |
+
+## Recorded answers
+
+Nobody else has checked these yet.
+
+| was | why it is wrong now | now |
+| --- | --- | --- |
+| `StoredGatesTest`, `ReadOnlyGateBrowserTest`, `LinesTest.theDigestKnowsOfAnyGatesSince` | they required the gravest of all gates, judged afresh, also of readers' | `StandingTest`, `StandingBrowserTest` and `LinesTest.noGatesSinceChangesTheDigestOfANight` require [the recorded answer](recorded-answers.md) |
+| `BatchEndsTest`'s gate of a reader | a reader's gate reaches no command | its case is a gate that records no answer |
+| `BatchGateTest.andThoseOfAKnownFailure` | its warning was of a string that another run has | the same steps, with a filter that selects nothing |
+| `ReproductionTest.aMuteShowsItsAuthor`, and one case of `NamedTokensTest` | a mute, and a suite that is asked after the gate, don't change a standing | the first repeats the gate, and the second gates after that suite is asked |
+| four cases of `GateBrowserTest` | a batch that had changed, or whose issue was merged, was judged afresh, a question from the page had an exit code, and a rejected run was also missing | they expect the new words, and gate such a batch again |

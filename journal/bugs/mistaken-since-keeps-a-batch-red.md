@@ -1,4 +1,4 @@
-# A mistaken `--since` keeps a batch's page and digest red
+# A mistaken `--since` kept a batch's page and digest red
 
 ## Who found it
 
@@ -6,23 +6,20 @@ The author of [the gate](../gate.md).
 
 ## How it showed
 
-After one gate against the wrong batch, which a read token may ask for, the digest shows 1 for good. Later gates exit as they should.
+After one gate against the wrong batch, which a read token may ask for, the digest showed 1 for good. Later gates exited as they should.
 
 ## Cause
 
-Readers get the gravest of the gates that a batch remembers, so that no page is greener than a pipeline.
+Readers got the gravest of the gates that a batch remembered, so that no page was greener than a pipeline. A pipeline that holds a night against two batches makes the same calls as a mistake and its correction, so 3.1 left it open.
 
 ## Fix
 
-Open, and no change of the rule can end it. A pipeline that holds a night against the last release, and then against yesterday, makes the very same calls as the mistake and its correction. Its first gate has failed the build, so its page must stay red. `StoredGatesTest` requires that in `everyViewKnowsOfAStricterSince` and `oneGateTooManyTakesThePlaceOfTheLaxest`.
-To let a writer's gate clear those of readers would likewise show a pass for a reader's pipeline that failed.
-
-It takes a new call, by which a person withdraws a gate. Until then a mute clears the page, and no gate's exit code is affected.
+The rule now says which gate counts: [the last one](../recorded-answers.md) of a token that may write, and on a line none with `--since`.
 
 ## Test
 
-`open-bugs/mistaken-since-keeps-a-batch-red`, which is expected to fail.
+`StandingTest.aSinceIsNoPartOfTheStandingOfABatchWithALine`, `withoutALineTheLastGateStands` and `aReadersGateWritesNothing`.
 
 ## Cost
 
-None.
+A pipeline whose `--since` gate fails a night has a page that does not show that.

@@ -7,7 +7,9 @@ import io.cutcheck.cluster.client.GateClient.Reference;
 import io.cutcheck.view.digest.BatchState;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** {@code --fail-on-new}: asks the cluster's gate, reports what it says, and then records that. */
@@ -19,6 +21,8 @@ final class BatchGate {
 
   /** By suite, what has been reported and is yet to be recorded. */
   private final Map<String, JsonNode> nights = new LinkedHashMap<>();
+
+  private final List<String> unsaid = new ArrayList<>();
 
   BatchGate(GateClient client, PrintWriter err) {
     this.client = client;
@@ -42,6 +46,7 @@ final class BatchGate {
           "the batch " + client.batch() + " was deleted while it was being gated");
     }
     exit.excuseFailures(print -> answer.excuse(print).isPresent());
+    exit.forgetUnknownStrings();
     exit.add(answer.code());
     answer.night().ifPresent(night -> nights.put(suite, night));
 
@@ -100,6 +105,7 @@ final class BatchGate {
   JsonNode addUnlisted(String suite, boolean strict, ExitTally exit)
       throws IOException, InterruptedException {
     ExitCode listed = exit.code();
+    exit.forgetUnknownStrings();
     var answer = new GateAnswer(client.read(suite, Reference.NONE));
     // Other shards may still come, unless it was stopped. To have checked nothing is no pass.
     boolean hasRuns = answer.digest().path("runs").asInt() > 0;
@@ -116,6 +122,24 @@ final class BatchGate {
       answer.digest().path("notices").forEach(notice -> say(notice.path("key").asText()));
     }
     return answer.digest();
+  }
+
+  /**
+   * The digest of the batch that a command has added its runs to. A string that those lack is no
+   * fault if others have it.
+   */
+  JsonNode whole(String suite, ExitTally exit) throws IOException, InterruptedException {
+    var answer = new GateAnswer(client.read(suite, Reference.NONE));
+    if (!answer.isDoubted()) {
+      exit.forgetUnknownStrings();
+    }
+    return answer.digest();
+  }
+
+  /** Prints what is to be said of the answers so far. It comes last, where a CI log is read. */
+  void explain() {
+    unsaid.forEach(text -> err.println(TextFormat.printable("cutcheck: " + text)));
+    unsaid.clear();
   }
 
   /** The batch's name and shortfall, for a command that has sent only some of its runs. */
@@ -138,9 +162,10 @@ final class BatchGate {
         say("this night is not recorded, or may not be: " + e.getMessage());
       }
     }
+    explain();
   }
 
   private void say(String text) {
-    err.println(TextFormat.printable("cutcheck: " + text));
+    unsaid.add(text);
   }
 }

@@ -94,6 +94,7 @@ final class DigestCommand extends ClientCommand {
     for (String name : suites) {
       var exit = new ExitTally();
       out.println(gate.judge(name, options.reference(), null, strict, exit).markdown());
+      gate.explain();
       all = all.and(exit.code());
     }
     gate.record(all, out);

@@ -4,6 +4,7 @@ import io.cutcheck.check.Certification;
 import io.cutcheck.query.Rejection;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.UnknownStrings;
 import io.cutcheck.query.Verdict;
 import java.util.stream.Stream;
 
@@ -55,7 +56,7 @@ enum ExitCode {
     return gravest(allOf(verdict, strict));
   }
 
-  private static Stream<ExitCode> allOf(Verdict verdict, boolean strict) {
+  static Stream<ExitCode> allOf(Verdict verdict, boolean strict) {
     ExitCode code =
         switch (verdict.status()) {
           case HELD, NEVER_HELD, AVOIDABLE, MEASURED -> verdict.isUnexpected() ? UNEXPECTED : OK;
@@ -64,6 +65,11 @@ enum ExitCode {
           case FAILED -> FAILED;
         };
     return Stream.of(code, strict && isDoubted(verdict) ? INVALID : OK);
+  }
+
+  /** Whether its only doubt is one that counts among several runs only if all have it. */
+  static boolean onlyLacksStrings(Verdict verdict) {
+    return !UnknownStrings.in(verdict).isEmpty() && !Certification.isPartial(verdict);
   }
 
   /** Whether it has a warning, or is decided and the checker has confirmed it only in part. */

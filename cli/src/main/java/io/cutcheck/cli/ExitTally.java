@@ -2,10 +2,13 @@ package io.cutcheck.cli;
 
 import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
+import io.cutcheck.query.UnknownStrings;
+import io.cutcheck.query.Verdict;
 import io.cutcheck.view.digest.RunFingerprints;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -16,6 +19,7 @@ import java.util.function.Predicate;
 final class ExitTally {
   private final Set<ExitCode> codes = EnumSet.noneOf(ExitCode.class);
   private final Set<Fingerprint> failures = new HashSet<>();
+  private UnknownStrings unknownStrings = new UnknownStrings();
 
   /** A run that passes adds {@link ExitCode#OK}. */
   void add(ExitCode code) {
@@ -24,10 +28,28 @@ final class ExitTally {
 
   /** Adds each code that applies to the run, and notes how it has failed. */
   void add(RunResult result, boolean strict) {
-    ExitCode.allOf(result, strict).forEach(codes::add);
-    if (result instanceof Report report) {
-      failures.addAll(RunFingerprints.of(report).values());
+    if (!(result instanceof Report report)) {
+      ExitCode.allOf(result, strict).forEach(codes::add);
+      return;
     }
+    ExitCode.allOf(report.withVerdicts(List.of()), strict).forEach(codes::add);
+    for (Verdict verdict : report.verdicts()) {
+      ExitCode.allOf(verdict, strict && !ExitCode.onlyLacksStrings(verdict)).forEach(codes::add);
+      if (strict) {
+        unknownStrings.add(verdict.name(), verdict.status(), UnknownStrings.in(verdict));
+      }
+    }
+    failures.addAll(RunFingerprints.of(report).values());
+  }
+
+  /** Under {@code --strict}, the questions with a string or label that none of these runs has. */
+  List<String> withUnknownStrings() {
+    return unknownStrings.inEveryRun();
+  }
+
+  /** For runs of a batch, whose other runs may have those strings. */
+  void forgetUnknownStrings() {
+    unknownStrings = new UnknownStrings();
   }
 
   /**
@@ -41,6 +63,7 @@ final class ExitTally {
 
   /** To have checked nothing is no pass. */
   ExitCode code() {
-    return codes.isEmpty() ? ExitCode.INVALID : ExitCode.gravest(codes.stream());
+    boolean isInvalid = codes.isEmpty() || !withUnknownStrings().isEmpty();
+    return ExitCode.gravest(codes.stream()).and(isInvalid ? ExitCode.INVALID : ExitCode.OK);
   }
 }

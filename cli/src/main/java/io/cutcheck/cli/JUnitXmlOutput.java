@@ -33,6 +33,7 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
   private final Path path;
   private final Writer file;
   private final boolean strict;
+  private boolean isAmongOthers;
   private final JUnitCases cases;
   private List<Coverage.Count> coverage = List.of();
   private GateAnswer gate;
@@ -48,6 +49,12 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
     this.file = Files.newBufferedWriter(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     this.strict = strict;
     this.cases = new JUnitCases(verdicts);
+  }
+
+  /** No run then fails for a string that it alone lacks. One that all lack fails the whole. */
+  JUnitXmlOutput ofSeveralRuns() {
+    isAmongOthers = true;
+    return this;
   }
 
   /** Leaves a file that says that no run was checked. */
@@ -117,15 +124,16 @@ final class JUnitXmlOutput implements ResultPrinter.Sink {
     if (verdict.status().isDecided() && Certification.isPartial(verdict)) {
       text.add(Certification.in(verdict).orElseThrow());
     }
+    boolean doubtsCount = strict && !(isAmongOthers && ExitCode.onlyLacksStrings(verdict));
     return new JUnitCase(
         run,
         verdict.name(),
         verdict.stats().getOrDefault("millis", 0L),
-        ExitCode.of(verdict, strict),
+        ExitCode.of(verdict, doubtsCount),
         VerdictText.status(verdict) + ", expected " + verdict.expect().word(),
         text,
         print,
-        strict && ExitCode.isDoubted(verdict) ? ExitCode.INVALID : ExitCode.OK,
+        doubtsCount && ExitCode.isDoubted(verdict) ? ExitCode.INVALID : ExitCode.OK,
         null);
   }
 

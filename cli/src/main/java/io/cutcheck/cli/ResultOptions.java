@@ -21,6 +21,13 @@ final class ResultOptions {
   private static final Pattern RESULT =
       Pattern.compile("<(\\?xml|testsuite|!doctype|!DOCTYPE|html)");
 
+  /** What a command's runs are. */
+  enum Scope {
+    BY_THEMSELVES,
+    IN_A_BATCH,
+    IN_A_GATED_BATCH
+  }
+
   @Option(names = "--json", description = "Print one JSON report a line.")
   private boolean json;
 
@@ -50,6 +57,10 @@ final class ResultOptions {
 
   boolean writesFiles() {
     return junit != null || html != null;
+  }
+
+  boolean writesPage() {
+    return html != null;
   }
 
   boolean strict() {
@@ -114,19 +125,24 @@ final class ResultOptions {
   }
 
   /** Starts printing the results of these runs, which come in their order. */
-  ResultPrinter open(PrintWriter out, PrintWriter err, RunLabels runs, Suite suite, SavedPage page)
+  ResultPrinter open(
+      PrintWriter out, PrintWriter err, RunLabels runs, Suite suite, SavedPage page, Scope scope)
       throws IOException {
     List<ResultPrinter.Sink> sinks = new ArrayList<>();
-    sinks.add(
-        json
-            ? new JsonLinesOutput(out, err)
-            : new TerminalOutput(out, TerminalColors.ofStandardOutput()));
+    if (json) {
+      sinks.add(new JsonLinesOutput(out, err));
+    } else if (scope == Scope.IN_A_GATED_BATCH) {
+      sinks.add(new GateOutput(out, TerminalColors.ofStandardOutput()));
+    } else {
+      sinks.add(new TerminalOutput(out, TerminalColors.ofStandardOutput()));
+    }
     if (html != null) {
       sinks.add(HtmlOutput.create(html, page));
     }
     // Last, so that it never says that all passed if another output then fails.
     if (junit != null) {
-      sinks.add(new JUnitXmlOutput(junit, strict, (long) runs.size() * suite.questions().size()));
+      var file = new JUnitXmlOutput(junit, strict, (long) runs.size() * suite.questions().size());
+      sinks.add(runs.size() > 1 || scope != Scope.BY_THEMSELVES ? file.ofSeveralRuns() : file);
     }
     return new ResultPrinter(sinks, strict, out, err, suite, runs);
   }

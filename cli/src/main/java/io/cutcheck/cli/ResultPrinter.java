@@ -167,6 +167,9 @@ final class ResultPrinter implements Batch.Listener {
     ExitCode code = ExitCode.FAILED;
     try {
       judge.judge(exit).ifPresent(gate -> sinks.forEach(sink -> sink.addGate(gate)));
+      if (labels.size() > 1) {
+        exit.withUnknownStrings().forEach(this::sayWhyItCounts);
+      }
       code = out.checkError() ? ExitCode.FAILED : exit.code();
     } catch (ClusterException e) {
       code = e.isRefusal() && !out.checkError() ? ExitCode.INVALID : ExitCode.FAILED;
@@ -177,5 +180,12 @@ final class ResultPrinter implements Batch.Listener {
       }
     }
     return code.number();
+  }
+
+  private void sayWhyItCounts(String question) {
+    err.println(
+        TextFormat.printable(
+            "cutcheck: --strict counts the warning of %s, since every run has it"
+                .formatted(question)));
   }
 }

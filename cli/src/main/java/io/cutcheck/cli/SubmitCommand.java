@@ -297,7 +297,8 @@ final class SubmitCommand implements Callable<Integer> {
     var page = new SavedPage(questions, TraceLoader.ADMITTED);
     page.describe(batch, suite, tags.tags());
     RunLabels labels = RunLabels.of(items.stream().map(Delivery::path).toList());
-    ResultPrinter results = output.open(out, spec.commandLine().getErr(), labels, questions, page);
+    ResultPrinter results =
+        output.open(out, spec.commandLine().getErr(), labels, questions, page, scope());
     results.showTags(TagSource.ofUploads(cluster, batch, tags.tags(), TraceLoader.ADMITTED));
     if (runs.isEmpty()) {
       results.judgeAsBatch(listsWholeBatch);
@@ -321,8 +322,18 @@ final class SubmitCommand implements Callable<Integer> {
     }
     var gate = new BatchGate(new GateClient(cluster, batch), spec.commandLine().getErr());
     int code = results.finish(exit -> judge(gate, exit));
+    gate.explain();
     gate.record(ExitCode.numbered(code), out);
     return code;
+  }
+
+  private ResultOptions.Scope scope() {
+    if (batch == null) {
+      return ResultOptions.Scope.BY_THEMSELVES;
+    }
+    return gateOptions.failOnNew()
+        ? ResultOptions.Scope.IN_A_GATED_BATCH
+        : ResultOptions.Scope.IN_A_BATCH;
   }
 
   private Optional<GateAnswer> judge(BatchGate gate, ExitTally exit)
@@ -337,6 +348,9 @@ final class SubmitCommand implements Callable<Integer> {
     }
     if (runs.isEmpty() && await) {
       return Optional.of(GateAnswer.ungated(gate.addUnlisted(suite, output.strict(), exit)));
+    }
+    if (batch != null && (output.writesPage() || !exit.withUnknownStrings().isEmpty())) {
+      return Optional.of(GateAnswer.ungated(gate.whole(suite, exit)));
     }
     return batch != null && output.writesFiles()
         ? Optional.of(GateAnswer.ungated(gate.describe()))

@@ -139,6 +139,10 @@ final class TerminalOutput implements ResultPrinter.Sink {
 
   @Override
   public void finish() {
+    out.println(colors.strong(summary()));
+  }
+
+  String summary() {
     String counts =
         totals.entrySet().stream()
             .map(
@@ -147,6 +151,6 @@ final class TerminalOutput implements ResultPrinter.Sink {
                         ? TextFormat.count(total.getValue(), "warning")
                         : TextFormat.number(total.getValue()) + " " + total.getKey())
             .collect(Collectors.joining(", "));
-    out.println(colors.strong(TextFormat.count(runs, "run") + ": " + counts));
+    return TextFormat.count(runs, "run") + ": " + counts;
   }
 }

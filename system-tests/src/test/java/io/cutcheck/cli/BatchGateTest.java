@@ -633,14 +633,16 @@ class BatchGateTest {
     Path suite =
         Files.writeString(
             folder.resolve("slip.toml"),
-            "[q]\nquery = 'possibly any(p.x or p.zone == \"a\" for p in procs)'");
+            "[q]\n"
+                + "query = 'possibly any(p.x for p in procs) or any(p.x for p in procs if p.zone =="
+                + " 1)'");
     List<Path> runs = List.of(run("slip-a"), run("slip-b"), run("slip-c"));
     for (Path run : runs) {
       // Only the last ever has that zone, and so earns no warning.
       Files.writeString(
           run.resolve("a.jsonl"),
-          "{\"init\":{\"x\":true,\"zone\":\"b\"}}\n{\"set\":{\"zone\":\"%s\"}}\n{\"end\":1}"
-              .formatted(run == runs.getLast() ? "a" : "c"));
+          "{\"init\":{\"x\":true,\"zone\":2}}\n{\"set\":{\"zone\":%d}}\n{\"end\":1}"
+              .formatted(run == runs.getLast() ? 1 : 3));
     }
     submit(suite, "slip-1", runs.get(0), GATE);
     assertThat(submit(suite, "slip-2", runs.get(2), GATE, "--strict").exit()).isZero();

@@ -59,6 +59,8 @@ class GateBrowserTest {
     open("");
     browser.awaitText(row("home-mon"), "1 passed");
     team.submit("mon", "!");
+    browser.awaitText(row("home-mon") + " .badge.incomplete", "gate it again");
+    team.night("mon", "");
     browser.awaitText(row("home-mon") + " .badge.invalid", "rejected");
     team.night("mon", "x");
     browser.awaitText(row("home-mon") + " .badge.failed", "1 issue not excused");
@@ -78,7 +80,7 @@ class GateBrowserTest {
     Team team = team("refused");
     team.submit("mon", "!", "--runs=3");
     open("batches/refused-mon");
-    browser.awaitText(".note.short", "0 of the 3 runs");
+    browser.awaitText(".note.short", "1 of the 3 runs");
     team.submit("mon", "!");
     Eventually.holds("both rejections", () -> browser.texts(".groups li").size() == 2);
     team.submit("mon", "x");
@@ -134,7 +136,8 @@ class GateBrowserTest {
     team.submit("mon", ".");
     open("batches/probed-mon");
     ask("possibly true");
-    browser.awaitText(".note.gate.failed", "the gate exits with 1");
+    browser.awaitText(".note.gate", "no part of the batch's standing");
+    browser.awaitText(".tally.failed", "1 held");
     String asked = URLDecoder.decode(browser.address().replaceFirst(".*/", ""), UTF_8);
     assertThat(team.command("digest", "probed-mon", "--fail-on-new").exit()).isZero();
     open("");
@@ -261,6 +264,7 @@ class GateBrowserTest {
     String old = Team.issueOf(team.night("mon", "xxx..."));
     team.command(
         "issues", "merged", "--merge", Team.issueOf(team.night("tue", "xxxyyy")), "--into", old);
+    team.night("tue", "");
     for (String place : List.of("batches/merged-tue", "suites/merged/issues")) {
       open(place);
       browser.awaitText(".issue.failed", "in 6 runs");

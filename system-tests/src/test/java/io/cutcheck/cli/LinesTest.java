@@ -114,19 +114,22 @@ class LinesTest {
   }
 
   @Test
-  void theDigestKnowsOfAnyGatesSince() throws IOException {
+  void noGatesSinceChangesTheDigestOfANight() throws IOException {
     Team team = team("strict", Role.WRITE);
     team.submit("release", "....");
     team.night("mon", "xxx.");
     team.night("tue", "xxx.");
+    String standing = team.command("digest", "strict-tue").out();
+    assertThat(standing).contains("On the line `main`, the gate exits with 0");
     Ran read =
         team("strict", Role.READ).command("digest", "strict-tue", GATE, "--since=strict-release");
     assertThat(read.exit()).isOne();
-    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(read.out());
+    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(standing);
 
     Ran written = team.command("digest", "strict-tue", GATE, "--since=strict-release");
 
-    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(written.out());
+    assertThat(written.exit()).isOne();
+    assertThat(team.command("digest", "strict-tue").out()).isEqualTo(standing);
     assertThat(team("strict", Role.READ).command("digest", "strict-tue", GATE).exit()).isZero();
   }
 

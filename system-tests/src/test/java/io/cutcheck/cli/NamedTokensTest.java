@@ -210,9 +210,10 @@ class NamedTokensTest {
     Team secret = team("secret", wide);
     Path own = mixed.runs("x").getFirst();
     Path foreign = secret.runs("x").getFirst();
-    String issue = Team.issueOf(mixed.night("1", "", own, foreign));
+    mixed.submit("1", "", own, foreign);
     secret.submit("shared", "", own);
     secret.command("submit", "--wait", "--batch=mixed-1", "--suite", secret.suite());
+    String issue = Team.issueOf(mixed.night("1", ""));
     String reader = cluster.credentials().token(Role.READ);
 
     for (String command : List.of("digest", "export")) {

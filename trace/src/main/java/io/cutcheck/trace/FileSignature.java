@@ -33,8 +33,8 @@ final class FileSignature {
   /** What the library does not know: rar, lzip, lzop, legacy LZ4, OpenSSL, age and OpenPGP. */
   private static final Pattern FOREIGN_MAGIC =
       Pattern.compile(
-          "(?s)Rar!\\x1a|LZIP\\x01|\\x89LZO|\\x02\\x21\\x4c\\x18"
-              + "|Salted__|age-encryption\\.org/|-----BEGIN (AGE ENCRYPTED FILE|PGP MESSAGE)"
+          "(?s)Rar!\\x1a|LZIP\\x01|\\x89LZO|\\x02\\x21\\x4c\\x18|Salted__|age-encryption\\.org/|-----BEGIN"
+              + " (AGE ENCRYPTED FILE|PGP MESSAGE)"
               + "|\\x8c\\x0d\\x04[\\x02-\\x0d]\\x03|(\\x84.|\\x85[\\x01-\\x04].)\\x03.{8}[\\x01\\x10\\x12]");
 
   private static final Pattern LOG =

@@ -100,7 +100,7 @@ public final class SavedPage {
     tags = tagsOfAll;
   }
 
-  /** The page then shows what the gate has said of the whole batch, from that batch's digest. */
+  /** The page then shows the whole batch's counts and standing, from its digest. */
   public void addGate(JsonNode digest) {
     judged = digest;
   }
@@ -187,9 +187,16 @@ public final class SavedPage {
   /** Reads again, one at a time, the runs that get diagrams. */
   public String html() throws IOException {
     ObjectNode digest = JSON.valueToTree(accumulator.digest(batch, version));
-    Stream.of("gate", "short", "since", "tags", "issues")
+    // A shard that was not gated says nothing of the gate, which comes after the last of them.
+    boolean hasStanding = !"preview".equals(judged.at("/gate/source").asText());
+    (hasStanding ? Stream.of("gate", "short", "since", "tags", "issues") : Stream.of("short"))
         .filter(judged::has)
         .forEach(field -> digest.set(field, judged.get(field)));
+    if (judged.has("failed")) {
+      ObjectNode whole = answers.putObject("whole");
+      Stream.of("runs", "failed", "doubtful", "running")
+          .forEach(field -> whole.set(field, judged.get(field)));
+    }
     for (JsonNode ofTheBatch : judged.path("queries")) {
       digest
           .path("queries")

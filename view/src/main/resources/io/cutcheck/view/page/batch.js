@@ -2,12 +2,14 @@
 import { poll, load, request, saved } from 'page/api.js';
 import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
-import { copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
+import { button, copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
 import { HIDDEN, issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { coverage, peakSpread } from 'page/spread.js';
-import { gateNote, kindOfBatch, loadResults, savedFailure, shortNote, suitesThatCount, suiteTabs, worstOf } from 'page/standing.js';
+import {
+  gateNote, isExploratory, kindOfBatch, loadResults, missingRuns, partNote, savedFailure, savedPart, shortNote, suitesThatCount, suiteTabs, worstOf,
+} from 'page/standing.js';
 import { bar, description, severity, kindOf } from 'page/status.js';
 
 const FEW_NAMES = 5;
@@ -17,6 +19,7 @@ const MANY_NAMES = 500;
 function quietTitle(row, { runs, running, short }) {
   const checked = Object.values(row.counts).reduce((sum, count) => sum + count, 0);
   if (checked < runs) return checked ? 'No trouble in the runs that were checked' : 'Not checked';
+  if (savedPart) return 'No trouble in these runs';
   return running || short || (savedFailure && saved.exit > 1) ? 'No trouble so far' : 'No trouble';
 }
 
@@ -41,7 +44,7 @@ function queryCard(row, digest, expand) {
     row.peak && peakSpread(row.peak, target), row.expect === 'sometimes' && coverage(row),
     row.partly_confirmed > 0 && html('p.note.warned',
       `The independent checker confirmed ${number(row.partly_confirmed)} of these only in part.`),
-    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(g, target, expand, digest.suite))));
+    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(isExploratory(digest) ? { ...g, issue: null } : g, target, expand, digest.suite))));
 }
 
 const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tags.map(({ tag, runs: tagged }) =>
@@ -49,14 +52,15 @@ const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tag
 
 function counts(digest) {
   const { runs, failed, passed, running } = digest;
+  const all = runs + missingRuns(digest);
   return [
-    tagChips(digest), gateNote(digest), shortNote(digest.short),
+    tagChips(digest), gateNote(digest), partNote(), shortNote(digest.short),
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
       tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
     running > 0 && html('p.progress',
-      html('progress', { max: runs, value: runs - running, 'aria-label': 'Progress' }),
-      `${number(runs - running)} of ${plural(runs, 'run')} finished`),
+      html('progress', { max: all, value: runs - running, 'aria-label': 'Progress' }),
+      `${number(runs - running)} of ${plural(all, 'run')} finished`),
   ];
 }
 
@@ -74,7 +78,7 @@ function overview(digest, expand) {
   const cards = (rows) => rows.map((row) => queryCard(row, digest, expand));
   const target = (run) => runLink(digest.batch, run, 'checks', digest.suite);
   return [
-    issuesOfBatch(digest),
+    !isExploratory(digest) && issuesOfBatch(digest),
     (troubled.length > 0 || digest.notices.length > 0) && html('h2', 'Needs attention'),
     cards(troubled.filter(fails)),
     digest.notices.length > 0 && html(`section.card.tally.${digest.notices[0].kind}`,
@@ -84,8 +88,10 @@ function overview(digest, expand) {
     quiet.length > 0 && html('h2', quietTitle(quiet[0], digest)),
     html('div.brief', cards(quiet)),
     costLists(digest.costs),
-    html('div.heading', html('h2', 'Runs'), !saved && runFinder()),
+    html('div.heading', html('h2', 'Runs'),
+      digest.some.length < digest.runs && html('span.quiet', `${number(digest.some.length)} of ${number(digest.runs)}`), !saved && runFinder(digest.batch)),
     runChips(digest.some, target),
+    expand && digest.some.length < digest.runs && html('p', button('More runs', expand)),
   ];
 }
 
@@ -133,7 +139,7 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   let [about, suite, last] = [{ runs: [] }, saved ? saved.digest.suite : wanted];
   let isOpen = false;
 
-  // Without a choice it opens on the worst suite, and any other may turn worse later.
+  // Without a choice it opens on the worst suite of its standing, and any other may turn worse later.
   async function followSuites() {
     about = await load(`${path('v1', 'batches', batch)}?limit=${MANY_NAMES}`, { signal });
     const own = about.suites.filter((name) => name !== HIDDEN);
@@ -141,7 +147,8 @@ export async function batchScreen({ show, signal }, batch, wanted) {
     const results = all.length > 1 ? await loadResults(batch, own, signal) : [];
     const kinds = new Map(results.map((one, at) => [own[at], kindOfBatch(one)]));
     if (isOpen && !suite && all.length) return go(location.hash);
-    suite ??= worstOf(suitesThatCount({ ...about, suites: own }), (name) => kinds.get(name));
+    const gated = own.filter((_, at) => results[at]?.gate.source === 'recorded');
+    suite ??= worstOf(gated.length ? gated : suitesThatCount({ ...about, suites: own }), (name) => kinds.get(name));
     if (last !== (last = JSON.stringify([all, about.suites, [...kinds], !suite && about]))) {
       refresh(tabs, suiteTabs(all, suite, kinds, (name) => link('batches', batch, 'checks', name)),
         own.length < about.suites.length && html('p.note.warned', 'This batch was also asked a suite that this token may not read, and may fail that.'));
@@ -155,7 +162,7 @@ export async function batchScreen({ show, signal }, batch, wanted) {
   isOpen = true;
   const markdown = async () => (await request('GET', path('v1', 'batches', batch, 'checks', suite, 'digest.md'))).text();
   show([[batch, link('batches', batch)]],
-    html('div.heading', html('h1', batch), suite && (!saved || suite !== 'suite') && html('span.quiet', `against ${suite}`),
+    html('div.heading', html('h1', batch, savedPart && `: ${number(saved.digest.runs)} of its ${plural(savedPart.runs, 'run')}`), suite && (!saved || suite !== 'suite') && html('span.quiet', `against ${suite}`),
       !saved && suite && copyButton('Copy as Markdown', markdown)),
     tabs, queryBox({ run: about.runs[0], batch, whole: true, signal }), body);
 }

@@ -34,6 +34,16 @@ function plot({ nights }) {
     html(`i.${night.failed ? '' : 'none'}`, { title: words(night), style: { height: `${(100 * share(night)) / most}%` } })));
 }
 
+const percent = (share) => `${Number((100 * share).toPrecision(2))}%`;
+
+const openness = ({ open_on: lines, resolved }) => (lines?.length ? `open on ${lines.join(', ')}` : resolved && 'resolved');
+
+/** What the rate of an open or muted issue is held to, and what rise this batch could have shown. */
+const allowanceNote = ({ allowance: held }) => held && html('p.quiet.allowance',
+  `Allowed: ${number(held.failed)} of ${plural(held.runs, 'run')}. `,
+  held.least_noticed_rate == null ? 'This batch is too small to notice a rise.'
+    : `The least rate that this batch is large enough to notice: ${percent(held.least_noticed_rate)}.`);
+
 function issueCard(issue, suite) {
   const [lead] = issue.symptoms;
   const variants = issue.symptoms.filter(({ variant }) => variant);
@@ -44,7 +54,10 @@ function issueCard(issue, suite) {
       html('p.key', lead.key),
       html('p.quiet', html('code', issue.id), ` · ${issue.runs ? `in ${plural(issue.runs, 'run')}` : 'in no run'} · first seen in `,
         batchLink(issue.first_seen), !issue.runs && [' · last seen in ', batchLink(issue.last_seen)],
-        issue.owners?.length > 0 && ` · owner: ${issue.owners.join(', ')}`, issue.muted_by && ` · muted by ${issue.muted_by}`),
+        openness(issue) && ` · ${openness(issue)}`,
+        issue.owners?.length > 0 && ` · owner: ${issue.owners.join(', ')}`, issue.muted_by && ` · muted by ${issue.muted_by}`,
+        issue.any_cause && ' · muted for any cause'),
+      allowanceNote(issue),
       variants.length > 0 && html('p.variant',
         `A rare variant, seen for the first time: ${variants.map(({ question, key }) => `${question}, by ${key}`).join('; ')}`),
       issue.note && html('p.remark', issue.note)),
@@ -80,11 +93,17 @@ export async function issuesScreen({ show, signal }, suite) {
 function triageForm(issue, change) {
   const note = html('input', { name: 'note', placeholder: 'A note: why, or a ticket', 'aria-label': 'Note', maxlength: 1000 });
   const into = html('input', { name: 'into', placeholder: 'Another issue’s id', 'aria-label': 'The issue to merge it into' });
+  const anyCause = html('input', { name: 'any-cause', type: 'checkbox', checked: issue.any_cause ? '' : false });
   const said = () => ({ note: note.value || null });
-  return html('section.card.row.triage', note,
-    issue.muted ? button('Unmute', () => change('DELETE', issue.id, 'mute'), { id: 'mute' })
-      : button('Mute', () => change('PUT', issue.id, 'mute', said()), { id: 'mute' }),
-    into, button('Merge into it', () => change('PUT', issue.id, 'merge', { ...said(), into: into.value.trim() }), { id: 'merge' }));
+  const mute = () => change('PUT', issue.id, 'mute', { note: note.value || issue.note || null, any_cause: anyCause.checked });
+  note.addEventListener('keydown', ({ key }) => key === 'Enter' && (into.value.trim() ? merge() : mute()));
+  const merge = () => change('PUT', issue.id, 'merge', { ...said(), into: into.value.trim() });
+  return html('section.card.row.triage', note, html('label', anyCause, ' any cause'),
+    issue.muted ? [button('Mute again', mute, { id: 'mute-again' }), button('Unmute', () => change('DELETE', issue.id, 'mute'), { id: 'mute' })]
+      : button('Mute', mute, { id: 'mute' }),
+    !issue.resolved && button('Resolve', () => change('PUT', issue.id, 'resolve', {}),
+      { id: 'resolve', title: 'It is fixed. The next run that has it fails the gate.' }),
+    into, button('Merge into it', merge, { id: 'merge' }));
 }
 
 /** Between which nights it began, and the runs to repeat. */
@@ -96,7 +115,7 @@ function originTables({ last_good: good, first_bad: bad, latest, runs }) {
     table(['Night', 'Batch', 'Runs with it', 'Commit'], [night('Last good', good), night('First bad', bad), night('Last bad', latest)]),
     html('h2', `${runs.length < latest.failed ? `The first ${runs.length} failing` : 'Failing'} runs of ${latest.batch}`),
     table(['Run', 'Tags', 'To reproduce it'], runs.map(({ run, suite, tags, reproduce }) => [
-      html('a', { href: inBatch(latest.batch, link('runs', run, 'checks', suite)) }, run),
+      html('a', { href: ![run, suite].includes(HIDDEN) && inBatch(latest.batch, link('runs', run, 'checks', suite)) }, run),
       Object.entries(tags).map((tag) => tag.join('=')).join(' '), reproduce ? html('code', { style: { whiteSpace: 'pre-wrap' } }, reproduce) : ''])));
 }
 
@@ -106,7 +125,7 @@ export async function issueScreen({ show, signal }, suite, id) {
   let shownAt;
 
   async function draw() {
-    const position = await positionNow(signal);
+    const position = !saved && await positionNow(signal);
     const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
     const origin = await load(`${path('v1', 'suites', suite, 'issues', id, 'origin')}?limit=${MOST_RUNS}`, { signal }).then(originTables, errorNote);
     shownAt = position;

@@ -7,7 +7,7 @@ import { homeScreen } from 'page/home.js';
 import { issueScreen, issuesScreen } from 'page/issues.js';
 import { listenForKeys } from 'page/keyboard.js';
 import { runScreen } from 'page/run.js';
-import { exitNote } from 'page/standing.js';
+import { exitNote, savedPart } from 'page/standing.js';
 import { verdictScreen } from 'page/verdict.js';
 
 let leaving;
@@ -62,7 +62,7 @@ if (saved) {
   document.querySelector('.live').remove();
   // A saved page about one run opens on that run, unless the batch as a whole has more to say.
   const { runs, some, suite, queries, gate, short } = saved.digest;
-  if (!location.hash && !gate && !short && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
+  if (!location.hash && !gate && !short && !savedPart && runs === 1 && some.length && !queries.some(({ unreached }) => unreached)) {
     history.replaceState(null, '', link('runs', some[0], 'checks', suite));
   }
 }

@@ -3,7 +3,7 @@ import { poll, load, saved } from 'page/api.js';
 import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
 import { html, inBatch, link, path, plural, refresh } from 'page/dom.js';
-import { suiteTabs, worstOf } from 'page/standing.js';
+import { suitesThatCount, suiteTabs, worstOf } from 'page/standing.js';
 import { description, severity, kindOf, verdictBadge, warningNotes } from 'page/status.js';
 
 const MOST_SEARCHED = 200;
@@ -54,11 +54,20 @@ async function explainMissing(error, run, signal) {
   throw error;
 }
 
+/** The suites that are exploratory in one of these batches, and count in none. */
+async function onlyAsked(batches, signal) {
+  const all = await Promise.all(batches.map((batch) => load(`${path('v1', 'batches', batch)}?limit=1`, { signal }).catch(() => ({ suites: [] }))));
+  const counting = all.flatMap(suitesThatCount);
+  return all.flatMap(({ exploratory = [] }) => exploratory).filter((suite) => !counting.includes(suite));
+}
+
 export async function runScreen({ show, signal, from }, run, wanted) {
   const about = await aboutRun(run, from, signal).catch((error) => explainMissing(error, run, signal));
   const own = about.suites.length > 1 ? about.suites : [];
   const kinds = new Map();
-  const mark = (suites) => Promise.all(suites.map(async (name) => kinds.set(name, kindOfReport(await loadReport(run, name, signal)))));
+  const asked = own.length ? await onlyAsked(about.batch ? [about.batch] : about.batches, signal) : [];
+  const markOne = (name, report) => kinds.set(name, asked.includes(name) ? 'muted' : kindOfReport(report));
+  const mark = (suites) => Promise.all(suites.map(async (name) => markOne(name, await loadReport(run, name, signal))));
   await mark(own);
   const suite = wanted ?? worstOf(own, (name) => kinds.get(name)) ?? about.suites[0];
   const [tabs, body] = [html('div'), html('div', html('p.note.unchecked', 'This run has not been checked against a suite.'))];
@@ -70,7 +79,7 @@ export async function runScreen({ show, signal, from }, run, wanted) {
   async function update() {
     const report = await loadReport(run, suite, signal);
     const { verdicts, warnings } = report;
-    kinds.set(suite, kindOfReport(report));
+    markOne(suite, report);
     await mark(own.filter((name) => name !== suite && isOpen(name)));
     skew = verdicts.every((verdict) => verdict.skew === verdicts[0].skew) ? verdicts[0]?.skew : undefined;
     const cards = (passed) => verdicts

@@ -86,15 +86,17 @@ const byBatch = (counted) => [...new Set(counted.map(({ batch }) => batch))].map
 
 let stopEarlier = () => {};
 
-/** `counted` are the results of batches, oldest first. Each suite gets its own plots, and one without a suite is in those of its line. */
+/** `counted` are the results of batches, oldest first. Each line and suite gets its own plots, and a batch without a suite is in all those of its line. */
 export function drawTrends(element, counted, signal) {
   stopEarlier();
   const makers = [];
   const bareName = ({ suite }) => suite?.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
-  const isOnLineOf = (name, { line }) => counted.some((other) => bareName(other) === name && other.line === line);
-  const suites = [...new Set(counted.map(bareName))].filter(Boolean)
-    .map((name) => [name, byBatch(counted.filter((batch) => (batch.suite ? bareName(batch) === name : isOnLineOf(name, batch))))]);
-  refill(element, suites.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
+  const series = [...new Set(counted.map(({ line }) => line))].flatMap((line) => {
+    const nights = counted.filter((batch) => batch.line === line);
+    return [...new Set(nights.map(bareName))].filter(Boolean).map((name) =>
+      [line ? `${name} on ${line}` : name, byBatch(nights.filter((batch) => !batch.suite || bareName(batch) === name))]);
+  });
+  refill(element, series.filter(([, batches]) => batches.length > 1).reverse().map(([suite, batches]) => {
     const failures = (name, batch) => batch.queries.find((query) => query.name === name)?.failed ?? 0;
     const namesOf = (test) => [...new Set(batches.flatMap(({ queries }) => queries.filter(test).map(({ name }) => name)))];
     const section = (title, measure, chosen) => chosen.length > 0

@@ -98,13 +98,16 @@ public final class BatchService {
   }
 
   /** The newest first. Either time may be null. */
-  public List<Listed> list(Prefixes prefixes, Instant since, Instant before, int limit)
+  public List<Listed> list(
+      Prefixes prefixes, Instant since, Instant before, boolean onlyNights, int limit)
       throws Unavailable {
     var all = new ArrayList<Listed>();
     for (long below = Long.MAX_VALUE; ; ) {
       List<BatchHead> page =
           catalog
-              .read(new ListBatches(prefixes, null, since, before, below, limit - all.size()))
+              .read(
+                  new ListBatches(
+                      prefixes, null, since, before, below, limit - all.size(), onlyNights))
               .batches();
       page.forEach(head -> all.add(listed(head)));
       if (page.size() < ListBatches.LARGEST_PAGE) {

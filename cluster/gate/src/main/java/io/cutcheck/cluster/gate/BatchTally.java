@@ -10,6 +10,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
+import io.cutcheck.query.UnknownStrings;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.digest.BatchResults;
@@ -33,7 +34,7 @@ final class BatchTally {
    * All that is kept of a tally, none of which depends on other batches.
    *
    * @param failures as if the batch were whole
-   * @param doubted whether it has a warning, or a verdict that is confirmed only in part
+   * @param doubted whether {@code --strict} fails on it
    * @param mayLackRuns whether a forced rebuild may have lost some
    * @param contentHash its {@link ContentHash}
    */
@@ -65,6 +66,7 @@ final class BatchTally {
   private final BatchReader.Rest rest;
   private final ContentHash content = new ContentHash();
   private final String contentHash;
+  private final UnknownStrings unknownStrings = new UnknownStrings();
   private boolean doubted;
 
   /** It names so many runs in each group. */
@@ -129,7 +131,9 @@ final class BatchTally {
     Status status = ResultLetters.status(results.statuses(), at);
     boolean warned = ResultLetters.warned(results.statuses(), at);
     boolean partial = results.partlyConfirmed().contains(at);
-    doubted |= warned || partial;
+    List<Integer> unknown = results.unknownStrings().getOrDefault(at, List.of());
+    unknownStrings.add(questions.get(at).name(), status, unknown);
+    doubted |= warned && unknown.isEmpty() || partial;
     var bare = new VerdictSummary(status, warned, partial, null, List.of());
     Kind kind = bare.problemKind(questions.get(at).expect());
     if (kind == null) {
@@ -183,7 +187,7 @@ final class BatchTally {
             true,
             asked,
             accumulator.failures(row.name(), version.shown())),
-        doubted,
+        doubted || !unknownStrings.inEveryRun().isEmpty(),
         rest.inDoubt(),
         contentHash);
   }

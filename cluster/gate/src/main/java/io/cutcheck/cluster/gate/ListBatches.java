@@ -16,11 +16,23 @@ import java.util.List;
  * @param since the earliest time of creation, or null
  * @param before a time after the latest, or null
  * @param belowId the id of the last batch of the page before
+ * @param onlyNights whether to leave out those that have no line
  */
 public record ListBatches(
-    Prefixes prefixes, String suite, Instant since, Instant before, long belowId, int limit)
+    Prefixes prefixes,
+    String suite,
+    Instant since,
+    Instant before,
+    long belowId,
+    int limit,
+    boolean onlyNights)
     implements Query<ListBatches.Page> {
   static final int LARGEST_PAGE = 1000;
+
+  public ListBatches(
+      Prefixes prefixes, String suite, Instant since, Instant before, long belowId, int limit) {
+    this(prefixes, suite, since, before, belowId, limit, false);
+  }
 
   /** Fewer than the limit means all. */
   public record Page(List<BatchHead> batches) {}
@@ -37,6 +49,7 @@ public record ListBatches(
         names.reversed().stream()
             .flatMap(name -> BatchTable.BATCHES.get(rows, name).stream())
             .filter(row -> !row.deleting())
+            .filter(row -> !onlyNights || row.declared().line() != null)
             .filter(row -> since == null || !Instant.parse(row.created()).isBefore(since))
             .filter(row -> before == null || Instant.parse(row.created()).isBefore(before))
             .filter(

@@ -63,6 +63,6 @@ public record PackedMembers(List<SharedOutcome> outcomes, List<PackedMember> mem
   private static Results withPeaks(Results results, Map<Integer, Long> peaks) {
     return results == null || results.peaks().isEmpty() && peaks.isEmpty()
         ? results
-        : new Results(results.statuses(), results.warned(), results.partlyConfirmed(), peaks);
+        : results.withPeaks(peaks);
   }
 }

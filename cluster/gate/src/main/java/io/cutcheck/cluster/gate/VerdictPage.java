@@ -48,8 +48,8 @@ public record VerdictPage(
    * One run. Numbers are places among the questions.
    *
    * @param statuses null if the batch has not asked it this version
-   * @param doubted the verdicts on which {@code --strict} fails: for a warning of theirs or the
-   *     run's, or for being confirmed only in part
+   * @param doubted the verdicts on which {@code --strict} fails in a check of that run alone: for a
+   *     warning of theirs or the run's, or for being confirmed only in part
    */
   public record RunVerdicts(
       String run,

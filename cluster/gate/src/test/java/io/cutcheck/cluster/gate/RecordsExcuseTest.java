@@ -91,7 +91,11 @@ class RecordsExcuseTest {
     assertThat(played.add("pull", 17, "nn").gate("pull", BASE)).isEqualTo(3);
     assertThat(played.batches.summary("pull", "s", 0).shortfall().expected()).isEqualTo(20);
     assertThat(
-            played.batches.list(Prefixes.ANY.within("pull"), null, null, 1).getFirst().shortfall())
+            played
+                .batches
+                .list(Prefixes.ANY.within("pull"), null, null, false, 1)
+                .getFirst()
+                .shortfall())
         .isNotNull();
 
     played.batches.declare(played.now(), "pull", Baseline.NONE, 17);

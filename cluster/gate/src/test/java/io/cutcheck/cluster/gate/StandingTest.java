@@ -150,7 +150,7 @@ class StandingTest {
     assertThat(played.night("pr", 0).gate("pr", BASE)).isZero();
     played.add("tue", 100, "nn").gate("tue", MAIN);
     assertThat(shown("pr")).isEqualTo(BatchState.PASSED);
-    assertThat(played.batches.list(Prefixes.ANY, null, null, 9))
+    assertThat(played.batches.list(Prefixes.ANY, null, null, false, 9))
         .allMatch(it -> it.shortfall() == null);
   }
 

@@ -13,6 +13,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.UnknownStrings;
 import io.cutcheck.query.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -118,8 +119,13 @@ record RecordedVerdicts(Findings found) {
     peaks.putAll(found.results().peaks());
     var witnesses = new TreeMap<>(Witnesses.of(report));
     witnesses.putAll(found.witnesses());
+    var unknown = new TreeMap<Integer, List<Integer>>();
+    for (int at = 0; at < report.verdicts().size(); at++) {
+      unknown.put(at, UnknownStrings.in(report.verdicts().get(at)));
+    }
+    unknown.values().removeIf(List::isEmpty);
     return new Findings(
-        new Results(statuses, !report.warnings().isEmpty(), partial, peaks),
+        new Results(statuses, !report.warnings().isEmpty(), partial, peaks, unknown),
         failuresWith(report),
         areOwn() ? Report.ENGINE : null,
         witnesses,

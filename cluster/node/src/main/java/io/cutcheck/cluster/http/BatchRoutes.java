@@ -57,7 +57,10 @@ record BatchRoutes(BatchService batches) {
     int limit = call.limit(Integer.MAX_VALUE);
     GateRoutes.reply(
         call,
-        Map.of("batches", batches.list(prefix, time(call, "since"), time(call, "before"), limit)));
+        Map.of(
+            "batches",
+            batches.list(
+                prefix, time(call, "since"), time(call, "before"), call.flag("nights"), limit)));
   }
 
   private static Instant time(HttpCall call, String key) {

@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
 
 /**
  * Hides the names of runs, batches and suites that a token or a hook may not know. Anybody's runs
- * may be in its batch, anybody's batches in its line, and anybody's suites asked of either. Only
- * names change, so no count or verdict can.
+ * may be in its batch, anybody's batches in its line, and anybody's suites asked of either. A
+ * hidden run loses its tags too. No count or verdict changes.
  */
 public record ForeignNames(Prefixes own) {
   /** The fields whose texts are such names, alone or in lists. */
@@ -96,6 +96,13 @@ public record ForeignNames(Prefixes own) {
       }
       if (!"tags".equals(field.getKey()) && !"versions".equals(field.getKey())) {
         field.setValue(hide(field.getValue(), isName || FIELDS.contains(field.getKey())));
+      }
+    }
+    // A command that reproduces a run is made of its tags.
+    if (node instanceof ObjectNode about && Issue.HIDDEN.equals(about.path("run").asText())) {
+      about.remove("reproduce");
+      if (about.get("tags") instanceof ObjectNode tags) {
+        tags.removeAll();
       }
     }
     if (node.get("warnings") instanceof ObjectNode byRun) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.DeclareBatch;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
@@ -244,6 +246,22 @@ class SharedRunsTest {
     assertThat(client.batch("pull").orElseThrow().counts().rejected()).isOne();
     client.run(client.upload("r", "pull"));
     assertThat(client.batch("pull").orElseThrow().counts().rejected()).isZero();
+  }
+
+  @Test
+  void aTwinLeavesItsWarningUnderTheRunsOtherName() {
+    client.run(client.upload("r@b", "b"));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+    client.run(client.upload("r", "night"));
+    repeatWithAWarning("b");
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).as("r+twice").isOne();
+
+    client.run(new DeleteRun(client.now(), "r"));
+
+    long id = client.batch("b").orElseThrow().id();
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).isZero();
+    MemberRow left = client.catalog.inspect(rows -> MemberTable.MEMBERS.get(rows, id, "r@b").get());
+    assertThat(left.warnings()).containsExactly("c.jsonl.bak is ignored");
   }
 
   @Test

@@ -60,6 +60,10 @@ public record MemberRow(
     return Stream.of(tarHash, sent.tarHash).filter(Objects::nonNull);
   }
 
+  MemberRow withWarnings(List<String> all) {
+    return new MemberRow(run, runId, tarHash, events, expired, setAt, tags, all, sent);
+  }
+
   MemberRow afterExpiry() {
     return new MemberRow(run, runId, tarHash, events, true, setAt, tags, warnings, sent);
   }

@@ -184,15 +184,48 @@ public final class MemberTable {
   }
 
   /**
-   * Whether the member keeps the batch from passing, and nothing would without it. A twin leaves
-   * its results under its other name.
+   * Whether the member keeps the batch from passing, and nothing would without it. A twin does not
+   * if the run has the same findings under its other name, where it leaves its warnings.
    */
   public static boolean wouldGoUnnoticed(Rows rows, String name, String run) {
     BatchRow batch = BatchTable.require(rows, name);
     return !batch.deleting()
         && MEMBERS.has(rows, batch.id(), run)
-        && !Rejections.isTwin(rows, batch, run)
-        && (ResultTable.needsAttention(rows, name, run) || !isSettled(rows, name, run));
+        && (ResultTable.needsAttention(rows, name, run) || !isSettled(rows, name, run))
+        && doubleOf(rows, batch, run)
+            .filter(other -> ResultTable.hasFindingsOf(rows, batch.id(), other.run(), run))
+            .isEmpty();
+  }
+
+  /** If the member is a twin, the one that is the same run under its other name. */
+  private static Optional<MemberRow> doubleOf(Rows rows, BatchRow batch, String run) {
+    if (!Rejections.isTwin(rows, batch, run)) {
+      return Optional.empty();
+    }
+    MemberRow.Sent sent = MEMBERS.get(rows, batch.id(), run).orElseThrow().sent();
+    return Stream.concat(
+            OtherNames.in(rows, MEMBERS, batch, run)
+                .flatMap(name -> MEMBERS.get(rows, batch.id(), name).stream()),
+            sent.origins().stream()
+                .flatMap(it -> sameRun(rows, batch.id(), it, sent.digest()).stream()))
+        .filter(other -> !other.run().equals(run))
+        .findFirst();
+  }
+
+  /** The twin's upload may have told of a doubt that the other's did not. */
+  private static void leaveWarnings(Transaction tx, BatchRow batch, MemberRow twin) {
+    if (doubleOf(tx, batch, twin.run()).orElse(null) instanceof MemberRow other) {
+      List<String> all =
+          Stream.of(
+                  other.warnings(),
+                  twin.warnings(),
+                  ResultTable.warnings(tx, batch.id(), twin.run()))
+              .flatMap(List::stream)
+              .distinct()
+              .limit(MOST_WARNINGS)
+              .toList();
+      MEMBERS.put(tx, other.withWarnings(all), batch.id(), other.run());
+    }
   }
 
   public static void expire(Transaction tx, String batch, String run) {
@@ -212,6 +245,7 @@ public final class MemberTable {
     }
     BatchRow batch = BatchTable.require(tx, name);
     MemberRow old = MEMBERS.get(tx, batch.id(), run).orElseThrow();
+    leaveWarnings(tx, batch, old);
     erase(tx, batch.id(), old);
     BatchTable.put(tx, counting(batch, old, -1));
     Rejections.forgetTwin(tx, batch, run);

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.common.Sha256;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Each batch's copy of the checks that it has asked for, with their totals and failures. */
 public final class ResultTable {
@@ -77,6 +78,31 @@ public final class ResultTable {
                 !result.fingerprints().isEmpty()
                     || !result.results().allFinal()
                     || !result.results().partlyConfirmed().isEmpty());
+  }
+
+  /** Whether the first member has each finding that the second has so far in its verdicts. */
+  static boolean hasFindingsOf(Rows rows, long id, String first, String second) {
+    return versions(rows, id).stream()
+        .allMatch(
+            version ->
+                failures(rows, id, version, second)
+                    .filter(it -> it.question() != Failure.WHOLE_RUN)
+                    .allMatch(it -> FAILURES.has(rows, id, version, it.fingerprint(), first)));
+  }
+
+  /** Those that the member's reports have of the run as a whole. */
+  static List<String> warnings(Rows rows, long id, String run) {
+    return versions(rows, id).stream()
+        .flatMap(version -> failures(rows, id, version, run))
+        .filter(it -> it.question() == Failure.WHOLE_RUN)
+        .map(Failure::key)
+        .toList();
+  }
+
+  private static Stream<Failure> failures(Rows rows, long id, String version, String run) {
+    return RESULTS.get(rows, id, version, run).stream()
+        .flatMap(result -> result.fingerprints().stream())
+        .flatMap(print -> FAILURES.get(rows, id, version, print, run).stream());
   }
 
   /** A hash of all the member's statuses and fingerprints. Null unless they are final. */

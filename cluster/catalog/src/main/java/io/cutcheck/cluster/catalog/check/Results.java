@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 
@@ -11,12 +12,28 @@ import java.util.Map;
  * @param warned whether the run itself has warnings
  * @param partlyConfirmed the places of the verdicts that the checker did not confirm in full
  * @param peaks by their places, the values of the verdicts that are measured
+ * @param unknownStrings by their places, the hashes of the warnings of those verdicts that only
+ *     warn of strings or labels that the run lacks
  */
 public record Results(
-    String statuses, boolean warned, List<Integer> partlyConfirmed, Map<Integer, Long> peaks) {
+    String statuses,
+    boolean warned,
+    List<Integer> partlyConfirmed,
+    Map<Integer, Long> peaks,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, List<Integer>> unknownStrings) {
   public static final char RUNNING = 'r';
   public static final char CANCELLED = 'c';
   public static final char FAILED = 'f';
+
+  public Results {
+    unknownStrings = unknownStrings == null ? Map.of() : unknownStrings;
+  }
+
+  /** Of which each warning counts by itself. */
+  public Results(
+      String statuses, boolean warned, List<Integer> partlyConfirmed, Map<Integer, Long> peaks) {
+    this(statuses, warned, partlyConfirmed, peaks, Map.of());
+  }
 
   public static Results running(int questions) {
     return new Results(String.valueOf(RUNNING).repeat(questions), false, List.of(), Map.of());
@@ -39,7 +56,11 @@ public record Results(
   }
 
   public Results withStatuses(String letters) {
-    return new Results(letters, warned, partlyConfirmed, peaks);
+    return new Results(letters, warned, partlyConfirmed, peaks, unknownStrings);
+  }
+
+  public Results withPeaks(Map<Integer, Long> values) {
+    return new Results(statuses, warned, partlyConfirmed, values, unknownStrings);
   }
 
   public Results cancelled() {

@@ -30,7 +30,7 @@ public record RecordGate(Call call, String batch, long batchId, String version, 
       if (isOvertakenBy(old)) {
         return true;
       }
-      call.set(tx, old.setAt(), !hasOptionsOf(old), "the standing of the batch " + batch);
+      call.replace(tx, old.setAt(), !hasOptionsOf(old), "the standing of the batch " + batch);
       // Open pages watch this row, but a change of it costs each node another count of the batch.
       // So a first answer leaves it alone: pages keep asking about a batch that has none.
       BatchTable.put(tx, row);
