@@ -2,7 +2,7 @@
 
 ## The problem
 
-3.1 could run beside 3.0. For that, twelve files looked at the format level or at a peer's version, and more allowed for a field that an older peer had left out.
+3.1 could run beside 3.0. For that, fourteen files looked at the format level or at a peer's version, and more allowed for a field that an older peer had left out.
 Four leads, two of them possible false passes and one a possible loss, were about a node of 3.0 in a mixed cluster. 4.0 changes the gate's rows, so the branches would have multiplied.
 
 ## What was chosen
