@@ -51,6 +51,8 @@ AGED = r"/batches/aged/checks/(?!nightly/)"
 TUESDAY = r"/tuesday/checks/nightly.*/digest$"
 NIGHTLY_ISSUES = r"/suites/nightly.*/issues$"
 OTHER_ISSUES = r"/suites/other/issues$"
+GATED_WITHOUT_A_NIGHT = r"/batches/(pull/checks/gated|(with-[a-z]+|again)/checks/judged)/"
+GATED_SINCE = r"/batches/again/checks/judged/"
 
 # The versions, the path, the place in the answer and the change, of each difference that is meant.
 MEANT: list[tuple[str, str, str, Change]] = [
@@ -64,6 +66,16 @@ MEANT: list[tuple[str, str, str, Change]] = [
     (FROM_3_0, r"/batches$", r"/batches/0/changed$", any_number),
     # A report with no verdict names the engine that is running.
     (ALL, r"/runs/cancelled/checks/slow$", r"/engine$", newer),
+    # Such a gate's answer was not stored, so the batch is no pass until it is gated again. Nor does its --since count.
+    (FROM_3_0, GATED_WITHOUT_A_NIGHT, r"/gate/state$", becomes("unanswered")),
+    (FROM_3_0, GATED_WITHOUT_A_NIGHT, r"/gate/exit$", becomes(3)),
+    (FROM_3_0, GATED_WITHOUT_A_NIGHT, r"/gate/message$", becomes("an earlier version gated it and kept no answer, so it must be gated again")),
+    (FROM_3_0, GATED_SINCE, r"/gate/excused_by$|/body/since$", becomes(None)),
+    (FROM_3_0, GATED_SINCE, r"/gate/news$", becomes(1)),
+    (FROM_3_0, GATED_SINCE, r"/issues/0/state$", becomes("new")),
+    (FROM_3_0, GATED_SINCE, r"/issues/0/(symptoms/0/)?first_seen$", becomes("again")),
+    (FROM_3_0, GATED_SINCE, r"/issues/0/nights$", lambda was, now: now == was[-1:]),
+    (FROM_3_0, f"{GATED_SINCE}|/suites/judged/issues$", r"/issues/0/alarming$", becomes(True)),
     # These two batches share a run. A check that only the other has asked for no longer counts.
     (BEFORE_3_0, NOT_ASKED, r"/doubtful$|/notices/[01]/count$", grows_by(1)),
     (BEFORE_3_0, NOT_ASKED, r"/notices/[01]/runs$", gains("monday-1")),

@@ -21,6 +21,10 @@ def gate(lab: Lab, launcher: Path, batch: str, failing: dict[str, int], flag: st
     runs = {f"{batch}-{number}/a.jsonl": log % x for number, x in enumerate(values + [1] * (RUNS - len(values)))}
     assert lab.call("POST", f"/v1/batches/{batch}/runs?suite=judged", tar(runs))[0] == 200
     await_checks(lab, batch, "judged")
+    return judge(lab, launcher, batch, flag)
+
+
+def judge(lab: Lab, launcher: Path, batch: str, flag: str) -> int:
     server = f"--server=http://127.0.0.1:{lab.fixture.port}"
     return subprocess.run([launcher, "digest", batch, "--suite=judged", "--fail-on-new", flag, server], check=False).returncode
 

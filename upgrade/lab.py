@@ -176,6 +176,10 @@ class Lab:
         for process in stopping:
             process.wait(PATIENCE_SECONDS)
 
+    def found(self) -> None:
+        """Makes a cluster of blank nodes."""
+        assert self.call("POST", "/admin/init", b"")[0] == 200
+
     def await_ready(self) -> None:
         try:
             eventually("the nodes to be ready", lambda: all(self.send("GET", "/readyz", node=node)[0] == 200 for node in self.nodes))

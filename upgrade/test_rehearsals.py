@@ -70,6 +70,8 @@ class Rehearsal:
     def work(self, parts, launcher=NEW):
         """Some calls come before the catalog is saved, and some between that and the copy of `store`."""
         self.lab.start(launcher)
+        if self.lab.fixture.commit == "new":
+            self.lab.found()
         self.lab.await_ready()
         self.lab.call("PUT", "/v1/suites/rehearsed", SUITE)
         self.logs = {run: self.lab.call("GET", f"/v1/runs/{run}/logs") for run in self.lab.json("/v1/runs")["runs"]}
@@ -192,7 +194,7 @@ def test_restoring_a_second_time(rehearsal):
 
 
 @on("new-disks", "a69feb80-disks")
-def test_bringing_the_first_cluster_back_after_blank_nodes_founded_a_second(rehearsal):
+def test_bringing_the_first_cluster_back_after_init_founded_a_second(rehearsal):
     lab = rehearsal.lab
     rehearsal.work(["archive", "store"])
     lab.stop(signal.SIGKILL)
@@ -200,6 +202,7 @@ def test_bringing_the_first_cluster_back_after_blank_nodes_founded_a_second(rehe
         shutil.rmtree(lab.data(node))
     lab.names = "new"
     lab.start(NEW)
+    lab.found()
     assert lab.call("PUT", "/v1/runs/founder", logs(2))[0] == 201
     saved = rehearsal.backup.read_bytes()
     assert rehearsal.back_up() == 2
@@ -207,9 +210,8 @@ def test_bringing_the_first_cluster_back_after_blank_nodes_founded_a_second(rehe
 
     lab.stop()
     for node in KEEPERS:
-        for part in ("archive", "store"):
-            shutil.rmtree(lab.data(node) / part)
-            shutil.copytree(rehearsal.copies / str(node) / part, lab.data(node) / part)
+        shutil.rmtree(lab.data(node))
+        shutil.copytree(rehearsal.copies / str(node), lab.data(node))
     lab.start(NEW, [*KEEPERS, NEWCOMER])
     rehearsal.await_the_advice()
     assert rehearsal.rebuild() == 2
@@ -245,6 +247,8 @@ def test_replacing_most_keepers_needs_no_force_beside_a_bucket(rehearsal):
 @on("a69feb80-disks", "7c4b92d1-disks")
 def test_restoring_a_backup_that_the_older_version_made(rehearsal):
     rehearsal.work(["store"], old_program(rehearsal.lab.fixture.commit))
+    if rehearsal.lab.fixture.commit == "a69feb80":  # Its packs have no index, so those that followed the backup are only kept.
+        rehearsal.logs = {run: answer for run, answer in rehearsal.logs.items() if not run.startswith(("resent-", "packed-"))}
     rehearsal.replace_machines()
     assert rehearsal.rebuild("--backup", rehearsal.backup) == 0
     rehearsal.assert_all_logs_are_back()

@@ -68,6 +68,8 @@ def test_nights_mutes_hooks_and_a_suite_with_a_bare_min_go_on(lab):
     assert (events[0]["type"], events[0]["data"]["batch"]) == ("issue.reported", "beta-1")
 
     assert gates.pull_requests(lab, NEW) == json.loads((lab.folder / "gates.json").read_text())
+    assert [gates.judge(lab, NEW, f"with-{bug}", "--base=release") for bug in ("muted", "merged")] == [0, 1]
+    assert gates.judge(lab, NEW, "again", "--since=with-compared") == 0
 
     def statuses(run):
         return [it["status"] for it in read_settled(lab, f"/v1/runs/{run}/checks/bare")["body"]["verdicts"]]
