@@ -10,7 +10,7 @@ Four leads, two of them possible false passes and one a possible loss, were abou
 - **Older members are no peers.** `MemberIndex` leaves them out of every list, and `PeerGuard` refuses their calls. No other code knows of them.
 - **No keeper leads beside one** while `/head` has a lower level (`OlderMembers`). So the older cluster goes on, and a node can be taken back.
 - **The first block of 4.0 raises the level.** The released programs already refuse a level that they can't read, and ZooKeeper's compare-and-set refuses a leader that was only paused. Nothing had to be added for either.
-- **Rows are converted by the leader before it serves** (`FormatUpgrade`), 4 MiB a block, with the cursor in the same block. So a conversion runs once for each row, and need not be idempotent.
+- **Rows are converted by the leader before it serves** (`FormatUpgrade`), 4 MiB a block, with the cursor in the same block. So a conversion runs once for each row, and need not be idempotent. 3.1's two repairs of 3.0's rows moved there from the background. The gate's redesign needed none in the end: it reads old nights and mutes in place.
 
 | option | why not |
 | --- | --- |

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog;
 
+import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.order.WorkOff;
 import io.cutcheck.cluster.common.FormatLevel;
@@ -28,13 +29,8 @@ public final class MemoryCatalog implements Catalog {
   private long position = 1;
 
   public MemoryCatalog() {
-    this(FormatLevel.NEWEST);
-  }
-
-  /** At an older level, it is the catalog of a cluster whose upgrade is under way. */
-  public MemoryCatalog(int formatLevel) {
     var tx = new Transaction(rows, position);
-    HistoryTable.raiseLevel(tx, formatLevel);
+    HistoryTable.raiseLevel(tx, FormatLevel.NEWEST);
     rows.apply(tx.changes());
   }
 
@@ -49,6 +45,17 @@ public final class MemoryCatalog implements Catalog {
           });
     }
     return overTheWire(answer, Answer.class).to(command);
+  }
+
+  /** Treats the rows as those of an older version. */
+  public synchronized void upgrade(RowConversion conversion) throws Unavailable {
+    rows.apply(List.of(new Row(Key.EMPTY.with("history", "level"), null)));
+    while (FormatUpgrade.isDue(rows)) {
+      position++;
+      var tx = new Transaction(rows, position);
+      new FormatUpgrade(List.of(conversion)).step(tx);
+      rows.apply(tx.changes());
+    }
   }
 
   /** Makes a block of whatever the work writes. */

@@ -60,7 +60,7 @@ public class FormatUpgradeTest {
 
     @Override
     public List<RowConversion> conversions() {
-      return List.of(new RowConversion("upgraded-item", work));
+      return List.of(new RowConversion("upgraded-item", _ -> true, work));
     }
   }
 
@@ -160,7 +160,7 @@ public class FormatUpgradeTest {
         cluster -> {
           var log = new SimulatedLog(cluster, 3, Home.DISKS, Set.of());
           var older =
-              new Member("old", 0, URI.create("http://old"), "", false, "", "", FormatLevel.SECOND);
+              new Member("old", 0, URI.create("http://old"), "", false, "", "", FormatLevel.FIRST);
           log.origin = new OldRows(FormatUpgradeTest::convert);
           cluster.start(older);
           log.startAll();

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.RowConversion;
+import io.cutcheck.cluster.catalog.batch.StrayMembers;
+import io.cutcheck.cluster.catalog.run.UnplacedLogs;
 import java.util.List;
 
 /**
@@ -8,7 +10,7 @@ import java.util.List;
  * made of an earlier version's pass through it too.
  */
 final class Conversions {
-  static final List<RowConversion> ALL = List.of();
+  static final List<RowConversion> ALL = List.of(StrayMembers.CONVERSION, UnplacedLogs.CONVERSION);
 
   private Conversions() {}
 }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.StrayMembers;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.cluster.Leave;
-import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
@@ -108,7 +108,7 @@ class BadRowsTest {
   }
 
   @Test
-  void aRunAroundWhichVersion3RemovedItsBatchIsFreedByTheUpgrade() {
+  void aRunAroundWhichVersion3RemovedItsBatchIsFreedByTheUpgrade() throws Exception {
     var old = new Client(new MemoryCatalog());
     old.run(old.upload("sound", "before"));
     for (String batch : List.of("gone", "again")) {
@@ -124,8 +124,7 @@ class BadRowsTest {
     old.run(old.upload("last", "again"));
     assertThat(old.problems()).isNotEmpty();
 
-    old.overwrite(Key.EMPTY.with("stray-members"), "0"); // 3.0 had no such cursor.
-    old.run(new Tick(1));
+    old.catalog.upgrade(StrayMembers.CONVERSION);
 
     assertThat(old.problems()).isEmpty();
     assertThat(old.run(new DeleteRun(old.now(), "stray"))).isTrue();

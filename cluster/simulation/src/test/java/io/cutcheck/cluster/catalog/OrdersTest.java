@@ -116,8 +116,6 @@ class OrdersTest {
             "layout",
             "node",
             "removal",
-            "lost-survey",
-            "stray-members",
             "suite",
             "suite-bytes",
             "suite-name",

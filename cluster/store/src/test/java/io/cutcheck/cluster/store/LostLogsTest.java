@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.catalog.run.LostFiles;
+import io.cutcheck.cluster.catalog.run.UnplacedLogs;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
@@ -174,20 +175,20 @@ class LostLogsTest {
         });
   }
 
-  /** That left nothing but the run's own row. */
+  /** That left nothing but the run's own row. The upgrade follows. */
   private static void loseAsVersion3(SimulatedStores stores, FileRow file) throws IOException {
     stores
         .catalog()
         .commit(
             tx -> {
               LostFiles.lose(tx, file.name());
-              for (String table :
-                  List.of("lost-logs", "lost-folder", "lost-unplaced", "lost-survey")) {
+              for (String table : List.of("lost-logs", "lost-folder")) {
                 Key all = Key.EMPTY.with(table);
                 tx.stream(all, all.end()).toList().forEach(row -> tx.write(row.key(), null));
               }
               return null;
             });
+    stores.catalog().upgrade(UnplacedLogs.CONVERSION);
   }
 
   private static void lose(SimulatedStores stores, FileRow file) throws IOException {

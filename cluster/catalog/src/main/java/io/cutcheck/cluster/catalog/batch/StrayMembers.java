@@ -1,47 +1,37 @@
 package io.cutcheck.cluster.catalog.batch;
 
-import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Counter;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
- * A migration, which goes through the batches' ids once. 3.0 could remove a batch around a run that
- * had joined during its deletion. Such a run still listed the batch, and could never be removed.
+ * 3.0 could remove a batch around a run that had joined during its deletion. Such a run still
+ * listed the batch, and could never be removed.
  */
 public final class StrayMembers {
-  /** The least id of a batch that has not been looked at. */
-  private static final Table<Long> CURSOR = new Table<>("stray-members", Long.class);
+  /** How far 3.1 had come with the same work. */
+  private static final Counter PROGRESS = new Counter("stray-members");
 
-  private static final long DONE = Long.MAX_VALUE;
+  /** Frees those runs. */
+  public static final RowConversion CONVERSION =
+      new RowConversion(
+          "member", rows -> PROGRESS.get(rows) != Long.MAX_VALUE, StrayMembers::convert);
 
   private StrayMembers() {}
 
-  /** The cursor's key, while there is more to do. */
-  public static Stream<Key> due(Rows rows) {
-    return cursor(rows) != DONE ? Stream.of(CURSOR.key()) : Stream.empty();
-  }
-
-  /** Passes so many batches, or removes so many strays. */
-  public static void step(Transaction tx, int most) {
-    long from = cursor(tx);
-    for (int count = 0; count < most && from != DONE; count++) {
-      Table.Entry<MemberRow> next =
-          MemberTable.MEMBERS.after(tx, from - 1).findFirst().orElse(null);
-      from = next == null ? DONE : next.number(0);
-      if (isInBeing(tx, from)) {
-        from++;
-      } else if (next != null) {
-        remove(tx, from, next.value());
-      }
+  private static void convert(Transaction tx, Row member) {
+    long batchId = (Long) member.key().parts().get(1);
+    if (!isInBeing(tx, batchId)) {
+      remove(tx, batchId, CatalogCodec.read(member.value(), MemberRow.class));
     }
-    CURSOR.put(tx, from);
   }
 
   private static boolean isInBeing(Rows rows, long batchId) {
@@ -71,9 +61,5 @@ public final class StrayMembers {
             .get(rows, batch)
             .filter(it -> MemberTable.MEMBERS.has(rows, it.id(), run))
             .isPresent();
-  }
-
-  private static long cursor(Rows rows) {
-    return CURSOR.get(rows).orElse(0L);
   }
 }

@@ -56,7 +56,7 @@ public record FormatUpgrade(List<RowConversion> conversions) {
     Key from = cursor.from == null ? table : cursor.from;
     // One at a time, since the work may change the rows that follow.
     Iterator<Row> next = tx.scan(from, table.end(), 1).iterator();
-    if (!next.hasNext()) {
+    if (!next.hasNext() || !conversion.isNeeded().test(tx)) {
       return new Cursor(cursor.conversion + 1, null);
     }
     Row row = next.next();

@@ -50,11 +50,6 @@ public final class HistoryTable {
     return (int) Math.max(FormatLevel.FIRST, NUMBERS.get(rows, "level"));
   }
 
-  /** Whether no node that lacks this {@link FormatLevel} can ever serve these rows again. */
-  public static boolean hasReached(Rows rows, int level) {
-    return level(rows) >= level;
-  }
-
   public static void raiseLevel(Transaction tx, int level) {
     if (level > level(tx)) {
       NUMBERS.set(tx, level, "level");

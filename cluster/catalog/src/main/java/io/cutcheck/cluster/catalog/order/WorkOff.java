@@ -3,7 +3,6 @@ package io.cutcheck.cluster.catalog.order;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.StrayMembers;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.OrphanedJobs;
@@ -11,7 +10,6 @@ import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
 import io.cutcheck.cluster.catalog.run.RunExpiry;
-import io.cutcheck.cluster.catalog.run.UnplacedLogs;
 import java.time.Duration;
 import java.util.List;
 
@@ -36,10 +34,6 @@ public final class WorkOff {
               FailedRows::toForget,
               Orders.STEP,
               (tx, fault) -> OrphanedJobs.retry(tx, FailedRows.forget(tx, fault))),
-          new Chore(
-              "stray members", StrayMembers::due, 1, (tx, _) -> StrayMembers.step(tx, Orders.STEP)),
-          new Chore(
-              "lost runs", UnplacedLogs::due, 1, (tx, _) -> UnplacedLogs.step(tx, Orders.STEP)),
           new Chore(
               "jobs without an owner",
               OrphanedJobs::due,

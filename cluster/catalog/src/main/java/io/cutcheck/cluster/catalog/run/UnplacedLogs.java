@@ -1,8 +1,11 @@
 package io.cutcheck.cluster.catalog.run;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -15,30 +18,33 @@ import java.util.stream.Stream;
 
 /**
  * The runs that were lost before 3.1, when nothing noted where their logs had been. Only the hash
- * and length of those are left. A migration goes through the runs once to list them.
+ * and length of those are left.
  */
 public final class UnplacedLogs {
   private static final int PAGE = 2000;
 
   private record Entry(String run, long runId, Blob logs) {}
 
-  /**
-   * How far the migration has come.
-   *
-   * @param after a run's name; null at first
-   */
-  private record Cursor(String after, boolean done) {}
+  /** Whether 3.1 has listed them already. */
+  private record Progress(boolean done) {}
 
   /** By the logs' length and hash, and the run's id. */
   private static final Table<Entry> ENTRIES = new Table<>("lost-unplaced", Entry.class);
 
-  private static final Table<Cursor> CURSOR = new Table<>("lost-survey", Cursor.class);
+  private static final Table<Progress> PROGRESS = new Table<>("lost-survey", Progress.class);
+
+  /** Lists them. */
+  public static final RowConversion CONVERSION =
+      new RowConversion(
+          "run",
+          rows -> PROGRESS.get(rows).filter(Progress::done).isEmpty(),
+          UnplacedLogs::convert);
 
   /** A page of those that are small enough for a pack, after one or else from the first. */
   public record Packable(Blob after) implements Query<List<Blob>> {
     @Override
     public List<Blob> read(Rows rows) {
-      return cursor(rows).done ? packable(rows, after).limit(PAGE).toList() : List.of();
+      return packable(rows, after).limit(PAGE).toList();
     }
   }
 
@@ -59,26 +65,15 @@ public final class UnplacedLogs {
 
   private UnplacedLogs() {}
 
-  /** The cursor's key, while there is more to do. */
-  public static Stream<Key> due(Rows rows) {
-    return cursor(rows).done ? Stream.empty() : Stream.of(CURSOR.key());
-  }
-
-  /** Goes through so many runs. */
-  public static void step(Transaction tx, int most) {
-    List<RunRow> runs =
-        RunTable.RUNS.after(tx, cursor(tx).after).limit(most).map(Table.Entry::value).toList();
-    for (RunRow run : runs) {
-      if (run.isLost() && !LostLogs.isPlaced(tx, run)) {
-        ENTRIES.put(tx, new Entry(run.name(), run.id(), run.facts().tar()), keyOf(run));
-      }
+  private static void convert(Transaction tx, Row row) {
+    RunRow run = CatalogCodec.read(row.value(), RunRow.class);
+    if (run.isLost() && !LostLogs.isPlaced(tx, run)) {
+      ENTRIES.put(tx, new Entry(run.name(), run.id(), run.facts().tar()), keyOf(run));
     }
-    CURSOR.put(
-        tx, runs.size() < most ? new Cursor(null, true) : new Cursor(runs.getLast().name(), false));
   }
 
   static boolean mayBeInAnyPack(Rows rows) {
-    return !cursor(rows).done || packable(rows, null).findAny().isPresent();
+    return packable(rows, null).findAny().isPresent();
   }
 
   /** The place of the run in whose folder the file lies, if it has the hash of that run's logs. */
@@ -111,9 +106,5 @@ public final class UnplacedLogs {
     return ENTRIES
         .between(rows, from, ENTRIES.key(StoredFile.MOST_BYTES_A_PART).end())
         .map(row -> row.value().logs);
-  }
-
-  private static Cursor cursor(Rows rows) {
-    return CURSOR.get(rows).orElse(new Cursor(null, false));
   }
 }
