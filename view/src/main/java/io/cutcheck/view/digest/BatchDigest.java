@@ -25,6 +25,7 @@ import java.util.function.Function;
  * @param gate null until the batch is {@linkplain #judged judged}
  * @param tags the commonest tags of its runs, such as the commit
  * @param issues those that it has, and those that it has ended; the most urgent first
+ * @param dormant the other issues that are open on its line or base
  * @param notices what is wrong with whole runs
  * @param some the first of the runs, whatever their verdicts
  */
@@ -42,6 +43,7 @@ public record BatchDigest(
     Judgement gate,
     List<TagCount> tags,
     List<Issue> issues,
+    List<Issue.Dormant> dormant,
     List<Group> notices,
     List<Row> queries,
     List<String> some,
@@ -171,6 +173,7 @@ public record BatchDigest(
       Shortfall lack,
       String latestEarlier,
       List<Issue> found,
+      List<Issue.Dormant> stillOpen,
       Function<Fingerprint, String> issueOf) {
     List<Row> rows = queries.stream().map(row -> row.withIssues(issueOf)).toList();
     return new BatchDigest(
@@ -187,6 +190,7 @@ public record BatchDigest(
         judgement,
         tags,
         found,
+        stillOpen,
         notices,
         rows,
         some,
@@ -233,7 +237,7 @@ public record BatchDigest(
   private BatchDigest with(List<Group> ofRuns, List<Row> rows, List<String> first) {
     return new BatchDigest(
         batch, suite, runs, running, failed, doubtful, passed, ungrouped, since, shortfall, gate,
-        tags, issues, ofRuns, rows, first, costs);
+        tags, issues, dormant, ofRuns, rows, first, costs);
   }
 
   /** For a chat or a ticket. Runs link to the page at {@code site}, unless that is empty. */

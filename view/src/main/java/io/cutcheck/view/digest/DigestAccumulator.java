@@ -248,6 +248,7 @@ public final class DigestAccumulator {
         null,
         CommonTraits.commonest(tags, runs),
         List.of(),
+        List.of(),
         notices.list(PassingRuns.none()),
         rows,
         some,

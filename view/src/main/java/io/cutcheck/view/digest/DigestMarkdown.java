@@ -15,6 +15,8 @@ import java.util.Locale;
  *     always the whole batch's
  */
 record DigestMarkdown(BatchDigest digest, String site, String owner) {
+  private static final int MOST_DORMANT = 10;
+
   String text() {
     StringBuilder text = new StringBuilder();
     text.append("# Batch %s against %s\n\n".formatted(code(digest.batch()), code(digest.suite())));
@@ -51,6 +53,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
     if (!digest.issues().isEmpty() && !isExploratory()) {
       text.append(issues());
     }
+    text.append(isExploratory() ? "" : dormant());
     for (BatchDigest.Row row : digest.queries()) {
       if (row.needsAttention() && shows(row)) {
         text.append("\n## %s\n\n%s\n\n".formatted(code(row.name()), code(row.query())));
@@ -187,7 +190,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
                 + runs(issue.runs())
                 + (issue.state().equals("new") ? "" : ", first seen in " + code(issue.firstSeen()));
     Issue.Symptom lead = issue.symptoms().getFirst();
-    return "- %s %s, %s: %s%s, as by %s%s\n"
+    return "- %s %s, %s: %s%s, as by %s%s%s\n"
             .formatted(
                 issue.alarming() ? "**" + state + "**" : state,
                 link(issue),
@@ -203,8 +206,32 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
                         .map(DigestMarkdown::code)
                         .collect(joining(", ", " (owner: ", ")")),
                 code(lead.key()),
+                issue.allowance() == null || issue.alarming()
+                    ? ""
+                    : ". " + AllowanceText.sentence(issue.allowance()),
                 issue.note() == null ? "" : ". Note: " + code(issue.note()))
         + variants(issue);
+  }
+
+  private String dormant() {
+    List<Issue.Dormant> shown =
+        digest.dormant().stream()
+            .filter(it -> owner == null || it.owners().contains(owner))
+            .toList();
+    return shown.isEmpty()
+        ? ""
+        : shown.stream()
+            .limit(MOST_DORMANT)
+            .map(it -> code(it.id()) + " (" + AllowanceText.leastRate(it.allowance()) + ")")
+            .collect(
+                joining(
+                    ", ",
+                    "\n"
+                        + "Open until resolved, though in no run, with the least rate that this"
+                        + " batch could notice: ",
+                    shown.size() > MOST_DORMANT
+                        ? ", and %d more.\n".formatted(shown.size() - MOST_DORMANT)
+                        : ".\n"));
   }
 
   private String variants(Issue issue) {

@@ -130,6 +130,9 @@ public record Issue(
       String suite,
       boolean variant) {}
 
+  /** An issue that is open, though neither a batch nor the night before it has it. */
+  public record Dormant(String id, String lastSeen, List<String> owners, Allowance allowance) {}
+
   /** So many of a batch's runs had the issue. */
   public record Night(String batch, int failed, int runs) {}
 

@@ -134,7 +134,9 @@ class DigestAccumulatorTest {
             false,
             null);
     BatchDigest digest =
-        accumulator.digest("b", "s").judged(null, null, null, List.of(issue), Fingerprint::id);
+        accumulator
+            .digest("b", "s")
+            .judged(null, null, null, List.of(issue), List.of(), Fingerprint::id);
 
     String id = digest.queries().getFirst().groups().getFirst().issue();
     assertThat(digest.markdown("http://a"))

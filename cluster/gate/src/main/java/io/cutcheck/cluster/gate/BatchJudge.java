@@ -11,6 +11,7 @@ import io.cutcheck.view.digest.Shortfall;
 import io.cutcheck.view.issues.Issue;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Holds one count of a batch against the records as they are now. */
@@ -74,13 +75,16 @@ final class BatchJudge {
             counted.doubted(),
             isWhole && !counted.mayLackRuns(),
             Judgement.Source.UNRECORDED);
+    Predicate<Issue> isListed = it -> ending.endsTonight(it) || !"gone".equals(it.state());
     BatchDigest digest =
         counts.judged(
             judgement,
             shortfall.orElse(null),
             since.or(() -> nights.reversed().stream().findFirst()).map(Night::batch).orElse(null),
+            issues.stream().filter(isListed).toList(),
             issues.stream()
-                .filter(issue -> ending.endsTonight(issue) || !"gone".equals(issue.state()))
+                .filter(it -> !isListed.test(it) && !it.openOn().isEmpty())
+                .map(it -> new Issue.Dormant(it.id(), it.lastSeen(), it.owners(), it.allowance()))
                 .toList(),
             gate.answer()::shownIssueOf);
     return new DigestService.Judged(counted, used, known, gate, digest);

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 
 /**
  * Lists the failures of all of a suite's batches, gated or not, in all their versions. It writes
- * nothing and the gate never reads it. What is alarming is for the latest batch's gate to say.
+ * nothing and the gate never reads it. What is alarming is for the latest night's gate to say.
  */
 final class IssueLister {
   private static final long CACHED_BYTES = 24 << 20;
@@ -33,6 +33,8 @@ final class IssueLister {
 
   /** A batch's failures in each version, and in all, where each run counts once. */
   private record Failed(List<BatchFailures> byVersion, BatchFailures joined) {}
+
+  private record Listed(BatchHead head, BatchFailures failures) {}
 
   /**
    * A suite's issues as of its latest batch.
@@ -87,50 +89,71 @@ final class IssueLister {
       return new Listing(known, null, List.of(), List.of(), Map.of(), 0);
     }
     var versions = new ArrayList<BatchFailures>();
-    var joined = new ArrayList<BatchFailures>();
-    var lines = new HashMap<String, String>();
+    var batches = new ArrayList<Listed>();
     for (BatchHead head : heads) {
-      lines.compute(head.row().name(), (_, _) -> head.row().declared().line());
       Failed failed = failures(head, suite);
       failed.byVersion.forEach(it -> versions.add(head.shortfall() == null ? it : it.cutShort()));
-      joined.add(head.shortfall() == null ? failed.joined : failed.joined.cutShort());
+      batches.add(
+          new Listed(head, head.shortfall() == null ? failed.joined : failed.joined.cutShort()));
     }
-    NightComparison all = compare(joined, known);
-    List<String> questions =
-        all.members().values().stream()
-            .flatMap(List::stream)
-            .map(Fingerprint::question)
-            .distinct()
-            .toList();
-    var ofLines =
-        new IssueNights.OfLines(
-            lines,
-            catalog.readRecent(
-                new ReadUnended(suite, questions, readable, heads.getLast().row().id())));
+    NightComparison all = compare(batches, known);
+    var byId = new HashMap<String, Issue>();
+    describe(suite, batches, all, readable).forEach(it -> byId.put(it.id(), it));
+    // A pull request says nothing of an issue that any other batch has.
+    List<Listed> nights =
+        batches.stream().filter(it -> it.head.row().declared().base() == null).toList();
+    if (!nights.isEmpty() && nights.size() < batches.size()) {
+      var issueOf = new HashMap<Fingerprint, String>();
+      all.members().values().forEach(its -> its.forEach(it -> issueOf.put(it, all.issueOf(it))));
+      describe(suite, nights, compare(nights, known.with(issueOf)), readable)
+          .forEach(it -> byId.put(it.id(), it));
+    }
     List<Issue> issues =
         QuestionOwners.ofLatest(suite, heads, suites, all)
-            .assign(all.issues(marks(heads.getLast(), suite, all.marks()), ofLines), all);
+            .assign(byId.values().stream().sorted(NightComparison.MOST_URGENT_FIRST).toList(), all);
     return new Listing(
         known,
         all,
         LineStates.read(catalog, suite, heads, known).addTo(issues, all),
         versions,
         heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
-        joined.stream().mapToInt(batch -> batch.runs().unread()).sum());
+        batches.stream().mapToInt(it -> it.failures.runs().unread()).sum());
+  }
+
+  /** As of the last of these batches. */
+  private List<Issue> describe(
+      String suite, List<Listed> batches, NightComparison compared, Prefixes readable)
+      throws Unavailable, InterruptedException {
+    var lines = new HashMap<String, String>();
+    batches.stream()
+        .map(it -> it.head.row())
+        .forEach(row -> lines.compute(row.name(), (_, _) -> row.declared().line()));
+    List<String> questions =
+        compared.members().values().stream()
+            .flatMap(List::stream)
+            .map(Fingerprint::question)
+            .distinct()
+            .toList();
+    BatchHead latest = batches.getLast().head;
+    var ofLines =
+        new IssueNights.OfLines(
+            lines,
+            catalog.readRecent(new ReadUnended(suite, questions, readable, latest.row().id())));
+    return compared.issues(marks(latest, suite, compared.marks()), ofLines);
   }
 
   /** The last of the batches, with the nights that there would be if each had been gated. */
-  private static NightComparison compare(List<BatchFailures> batches, KnownIssues known) {
+  private static NightComparison compare(List<Listed> batches, KnownIssues known) {
     var sorter = new IssueSorter(known);
     var nights = new ArrayList<Night>();
-    for (BatchFailures batch : batches.subList(0, batches.size() - 1)) {
-      sorter.sort(batch.runs());
-      nights.add(batch.reportedWhole(sorter::issueOf).closing(List.of()));
+    for (Listed batch : batches.subList(0, batches.size() - 1)) {
+      sorter.sort(batch.failures.runs());
+      nights.add(batch.failures.reportedWhole(sorter::issueOf).closing(List.of()));
     }
     RecordedLine line = RecordedLine.of(nights);
     var bugs = new LineBugs(line, known);
     return new NightComparison(
-        batches.getLast(), line, bugs, new LineMutes(known, line, bugs), known);
+        batches.getLast().failures, line, bugs, new LineMutes(known, line, bugs), known);
   }
 
   /** Without a line or base the gate finds everything new, so then the batches tell the states. */

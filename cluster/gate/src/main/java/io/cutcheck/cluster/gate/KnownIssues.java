@@ -28,6 +28,13 @@ final class KnownIssues {
     }
   }
 
+  /** As if these fingerprints had been stored with these issues, where they are with none. */
+  KnownIssues with(Map<Fingerprint, String> issues) {
+    var all = new KnownIssues(List.copyOf(rows.values()));
+    issues.forEach((print, issue) -> all.byFingerprint.putIfAbsent(print.id(), issue));
+    return all;
+  }
+
   /** The id of its issue, before any merge. */
   Optional<String> issueOf(Fingerprint print) {
     return Optional.ofNullable(byFingerprint.get(print.id()));

@@ -32,6 +32,7 @@ record StoredAnswer(
     Shortfall shortfall,
     String since,
     List<Issue> issues,
+    List<Issue.Dormant> dormant,
     List<IssueOfGroup> groups,
     List<GateReport.Excuse> excused,
     Night night) {
@@ -51,6 +52,7 @@ record StoredAnswer(
         digest.shortfall(),
         digest.since(),
         digest.issues(),
+        digest.dormant(),
         groups,
         excusedIn(judged),
         judged.baseline().line() == null ? null : judged.gate().night());
@@ -72,7 +74,7 @@ record StoredAnswer(
 
   StoredAnswer as(BatchState state, Judgement.Source source) {
     return new StoredAnswer(
-        judgement.as(state, source), shortfall, since, issues, groups, excused, night);
+        judgement.as(state, source), shortfall, since, issues, dormant, groups, excused, night);
   }
 
   StoredAnswer from(Judgement.Source source) {
@@ -84,7 +86,7 @@ record StoredAnswer(
     var issueOf = new HashMap<Fingerprint, String>();
     groups.forEach(it -> issueOf.put(it.print, it.issue));
     return (shortfall == null ? counts : counts.cutShort())
-        .judged(judgement, shortfall, since, issues, issueOf::get);
+        .judged(judgement, shortfall, since, issues, dormant, issueOf::get);
   }
 
   /** Its links lead to the page at {@code site}. */

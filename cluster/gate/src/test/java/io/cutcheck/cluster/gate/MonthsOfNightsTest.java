@@ -82,8 +82,7 @@ class MonthsOfNightsTest {
           BatchFailures batch = manyWays(line, questions, isNight ? 300 : 100, dice);
           Gate gate = isNight && hasLine ? line.record(batch) : line.compare(batch);
           gates++;
-          falseAlarms +=
-              excusable.stream().anyMatch(gate.answer().marks().alarming()::contains) ? 1 : 0;
+          falseAlarms += excusable.stream().anyMatch(gate.answer()::isAlarming) ? 1 : 0;
           if (isNight && hasLine) {
             excusable.addAll(batch.runs().fingerprints());
           }

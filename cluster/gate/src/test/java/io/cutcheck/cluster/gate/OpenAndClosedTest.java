@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.HashMap;
@@ -164,7 +165,35 @@ class OpenAndClosedTest {
     assertThat(List.of(allowance.failed(), allowance.runs())).containsExactly(15, 300);
     assertThat(allowance.leastNoticedRate()).isEqualTo(least / 40.0);
     assertThat(List.of(gate(PULL, 40, least - 1), gate(PULL, 40, least))).containsExactly(0, 1);
+    assertThat(played.digest("b4").markdown(""))
+        .contains("Its allowance is 5%, and the least rate that this batch could notice is 2");
     assertThat(allowance(batch(PULL, 2, 2, 1)).leastNoticedRate()).isNull();
+  }
+
+  @Test
+  void alsoOfAnOpenIssueThatNoRunHas() throws Exception {
+    gate(MAIN, 100, 1);
+    nights(2, 100);
+    BatchDigest digest = played.digest(batch(PULL, 40, 40));
+
+    assertThat(digest.issues()).isEmpty();
+    assertThat(digest.dormant())
+        .extracting(it -> it.allowance().leastNoticedRuns())
+        .containsExactly(4);
+    assertThat(digest.markdown("")).contains("could notice: `" + way(0).id() + "` (10%).");
+    resolve(0, null);
+    assertThat(played.digest("b4").dormant()).isEmpty();
+  }
+
+  @Test
+  void pullRequestsStayOutOfWhatTheListSaysOfALinesIssue() throws Exception {
+    gate(PULL, 20, 9);
+    gate(MAIN, 20, 5);
+    gate(PULL, 20, 0, 3);
+
+    assertThat(issue(0)).matches(it -> "new".equals(it.state()) && it.alarming() && it.runs() == 5);
+    assertThat(issue(0).nights()).containsExactly(new Issue.Night("b2", 5, 20));
+    assertThat(issue(1)).matches(it -> it.alarming() && it.runs() == 3);
   }
 
   @Test

@@ -533,7 +533,8 @@ class RegressionsTest {
     gate(MAIN, 6, 5);
     for (Baseline other : List.of(PULL, RELEASE, Baseline.NONE)) {
       gate(other, 6);
-      assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("ongoing");
+      assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state())
+          .isEqualTo(other.equals(PULL) ? "new" : "ongoing");
       gate(MAIN, 6, 5);
       assertThat(issues.describe("s", way(0).id(), Prefixes.ANY).state()).isEqualTo("ongoing");
     }
