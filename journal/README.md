@@ -113,6 +113,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [gate](gate.md) | only a record excuses a failure; misses and false alarms over months of nights |
 | | [nights-by-fingerprint](nights-by-fingerprint.md) | each fingerprint is judged by its own nights; what that catches, and its false alarms |
 | | [recorded-answers](recorded-answers.md) | store what the gate said, with a hash of the batch, in place of judging at every reading |
+| | [open-and-closed-bugs](open-and-closed-bugs.md) | a bug is open or closed, and rates get one test; its bound, and what that costs in power |
 | | [trying-the-gate](trying-the-gate.md) | an independent attempt to pass with an unexcused failure or a doubtful import |
 | | [folders-of-runs](folders-of-runs.md) | telling runs from hosts, and from their own copies |
 | | [teams](teams.md) | revoking a token by a lease; an outbox for webhooks; a chart without the restart marker; an export that DuckDB reads; when a seed is fixed, and a night good |

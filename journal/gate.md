@@ -53,7 +53,7 @@ The deleted batch's night stays in its line, since it is a record of what a gate
 
 ## The statistics
 
-These are 3.0's. [The present rule](nights-by-fingerprint.md) has other figures.
+These are 3.0's. [3.1's rule](nights-by-fingerprint.md) and [the present one](open-and-closed-bugs.md) have other figures.
 
 `MonthsOfNightsTest` plays three flaky bugs that are never fixed, about twelve new or reverted bugs a month in pull requests, of which half are merged, and a harness that dies on one night in twelve. Each bug fails in seven ways, each half as common as the one before.
 The workload is my own invention, and has about 83 gates a month. I expected 2.1's statistics to do as they were. With 60 runs a night, on the seeds that I tuned on, they did not:

@@ -8,8 +8,7 @@ None is open.
 
 **Could pass falsely**
 
-- A rare bug's failures of several questions are not judged together, which might show half of its missed returns.
-- Long-dead fingerprints enlarge the group in which a thin surge is judged, and may hide one.
+None is open.
 
 **Others**
 
@@ -38,6 +37,8 @@ Those that showed have their files in [bugs](bugs).
 | lead | how it was tried |
 | --- | --- |
 | `?proofs=true` on a small node | 3.0 gave 200 for 2 million events on a heap of 448 MB |
+| long-dead fingerprints hide a thin surge | they add nothing to the latest nights' rate (`RegressionsTest.fingerprintsThatAreLongDeadHideNoSurge`), and lower the test's level only by their number |
+| a rare bug's failures of several questions are not judged together | `follows_from` makes them one fingerprint, and `--resolve` closes a whole issue: the simulated months then miss no return |
 | formula cells in CSV | a real export escapes them |
 | a token's expiry | there is none. A revocation held across paused and killed nodes |
 | secrets in a backup | by reading, and in the first 512 KiB of one |

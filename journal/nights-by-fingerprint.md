@@ -4,7 +4,7 @@
 
 ## The design
 
-[docs/issues.md](../docs/issues.md#what-is-news) has the rule. `GateRule` decides without looking at issues, from a `FailureSeries` for each fingerprint. `GateModel` is the same rule written plainly, with statistics from their definitions.
+This is 3.1's rule; [another](open-and-closed-bugs.md) has replaced it. `GateRule` decides without looking at issues, from a `FailureSeries` for each fingerprint. `GateModel` is the same rule written plainly, with statistics from their definitions.
 I wrote it just after the gate and not before, so it shows slips, but no mistake that both share. `GateModelTest` holds the gate against it on 100 seeded histories, and against three properties that don't depend on it.
 3.0's gate fails the comparison and two of the properties; on those seeds it kept the one about more failures.
 

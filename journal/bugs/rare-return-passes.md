@@ -22,13 +22,13 @@ The first two are of a bug that was missed twice, in three runs or more. Some ot
 
 ## Fix
 
-Open. [Those with a plain absence](faint-return-passes.md) are fixed. No rule can tell all of the rest from unchanged code. Take nights of 20 runs with 1, 0, 0, 0 and 1 failures. After that first night, an untouched bug of one run in fifty gives just those counts 8.1% of the time, and may give the very same logs.
+`cutcheck issues --resolve` [closes a bug](../open-and-closed-bugs.md), and its next failing run then fails the gate. The return of a bug that nobody has resolved can still pass, since no rule can tell it from unchanged code. Take nights of 20 runs with 1, 0, 0, 0 and 1 failures. After that first night, an untouched bug of one run in fifty gives just those counts 8.1% of the time, and may give the very same logs.
 
-I built these rules, and played each at 60 runs from seed 9000: 20 hard projects, with about 3,700 regressions, and five unchanged ones, with 1,800 gates.
+Before that I built these rules, and played each at 60 runs from seed 9000: 20 hard projects, with about 3,700 regressions, and five unchanged ones, with 1,800 gates.
 
 | a fingerprint is also back | missed | in three runs or more | unchanged code fails by chance |
 | --- | --- | --- | --- |
-| the present rule | 23 | 4 | 4.9% |
+| 3.1's rule | 23 | 4 | 4.9% |
 | by the sum of those that joined it before its first absence | 22 | 4 | 4.9% |
 | the same, at a chance of 1 in 10 | 14 | 1 | 5.7% |
 | with 1 in 100 for every absence, however many it has had | 19 | 2 | 12% |
@@ -44,8 +44,8 @@ Not tried: judging one bug's failures of several questions together. By a readin
 
 ## Test
 
-`open-bugs/rare-return-passes` and `MonthsOfNightsTest.noReturnOfARareBugPasses`, which are expected to fail.
+`OpenAndClosedTest.oneRunWithAResolvedBugFailsUntilANightHasReportedIt`, `LinesTest.aResolvedBugFailsInItsFirstRun`, and `MonthsOfNightsTest`, in which no return of a resolved bug may pass.
 
 ## Cost
 
-None.
+A team must say when it has fixed a rare bug.

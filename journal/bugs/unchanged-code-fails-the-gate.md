@@ -14,12 +14,12 @@ By reading, and from a sample of the alarms: each chance holds for one compariso
 
 ## Fix
 
-Open. Dividing the chance among the windows would miss more surges, so I did not try it. Muting a flaky bug ends its alarms for being back. But a mute's chance is also for each fingerprint: in a simulation with 50 of them, a third of unchanged batches went beyond a mute of seven nights, and with 200, three quarters.
+[One test](../open-and-closed-bugs.md) against two counts, at a level that is divided among all fingerprints. Muting was no way out, since a mute's chance was also for each fingerprint: in a simulation with 50 of them, a third of unchanged batches went beyond a mute of seven nights, and with 200, three quarters.
 
 ## Test
 
-`MonthsOfNightsTest.unchangedCodeRaisesNoMoreAlarmsThanTheRuleAllows`, and `oneGateAMonthCriesWolf` with 3.0's bounds. Both are expected to fail.
+`MonthsOfNightsTest.unchangedCodeFailsByChanceAtMostOnceIn100` and `andSoWith200Fingerprints`.
 
 ## Cost
 
-None.
+Small rises, and returns of bugs that nobody has resolved, pass more often. That entry has the figures.

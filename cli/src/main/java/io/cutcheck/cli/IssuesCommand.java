@@ -140,6 +140,9 @@ final class IssuesCommand extends ClientCommand {
   private static String standing(JsonNode issue) {
     List<String> lines = issue.path("open_on").valueStream().map(JsonNode::asText).toList();
     return (issue.path("any_cause").asBoolean() ? " (muted for any cause)" : "")
+        + (issue.path("mute_lacks_rate").asBoolean()
+            ? " (its mute excuses nothing: repeat it once a whole batch has the issue)"
+            : "")
         + (issue.path("resolved").asBoolean() ? " (resolved)" : "")
         + (lines.isEmpty() || issue.path("runs").asInt() > 0
             ? ""

@@ -976,9 +976,9 @@ class BatchGateTest {
   void failuresInDoubtDoNotMakeAReturnLookRare(int doubted, boolean areAsked) throws Exception {
     String name = "diluted" + doubted + areAsked;
     Path suite = suite(name, "x");
-    for (int i = 0; i < 10; i++) {
-      Path run = i <= doubted ? run(name + "-1-" + i, "x") : run(name + "-1-" + i);
-      boolean isRetried = i > 0 && i <= doubted;
+    for (int i = 0; i < 14; i++) {
+      Path run = i < 5 + doubted ? run(name + "-1-" + i, "x") : run(name + "-1-" + i);
+      boolean isRetried = i >= 5 && i < 5 + doubted;
       submit(suite, name + (isRetried ? "-retry" : "-1"), run);
       if (isRetried) {
         api.put("/v1/runs/" + run.getFileName() + "?batch=" + name + "-1", tar(run)).is(200);
@@ -987,7 +987,7 @@ class BatchGateTest {
     api.send("DELETE", "/v1/batches/" + name + "-retry", BodyPublishers.noBody()).is(200);
     for (int night = 2; night <= 3; night++) {
       var runs = new ArrayList<Object>();
-      for (int i = 0; i < 10; i++) {
+      for (int i = 0; i < 24; i++) {
         String run = name + "-" + night + "-" + i;
         runs.add(night == 3 && i < 5 ? run(run, "x") : run(run));
       }

@@ -55,6 +55,40 @@ class LinesTest {
   }
 
   @Test
+  void aResolvedBugFailsInItsFirstRun() throws IOException {
+    Team team = team("resolved", Role.WRITE);
+    String id = Team.issueOf(team.night("mon", "x..."));
+    assertThat(team.night("tue", "....").exit()).isZero();
+    assertThat(team.command("issues", "resolved").out()).contains("(still open on main)");
+    assertThat(team.submit("7", "x...", GATE, "--base=main").exit()).isZero();
+
+    Ran mistyped = team.command("issues", "resolved", "--resolve", id, "--line=mian");
+    assertThat(mistyped.exit()).isEqualTo(2);
+    assertThat(mistyped.err()).contains("on the line mian");
+    assertThat(team.command("issues", "resolved", "--resolve", id).out()).contains("(resolved)");
+
+    Ran back = team.submit("8", "x...", GATE, "--base=main");
+    assertThat(back.exit()).isOne();
+    assertThat(back.err()).contains(id + " back");
+    assertThat(team.night("wed", "x...").exit()).isOne();
+    assertThat(team.night("thu", "x...").exit()).isZero();
+  }
+
+  @Test
+  void aMuteSaysWhatItCovers() throws IOException {
+    Team team = team("covers", Role.WRITE);
+    String id = Team.issueOf(team.night("mon", "xx", "--runs=4"));
+    assertThat(team.command("issues", "covers", "--mute", id).out()).contains("excuses nothing");
+
+    assertThat(team.night("mon", "..", "--runs=4").exit()).isOne();
+    assertThat(team.command("issues", "covers", "--mute", id, "--any-cause").out())
+        .contains("(muted for any cause)")
+        .doesNotContain("excuses nothing");
+    assertThat(team.night("mon", "", "--runs=4").exit()).isZero();
+    assertThat(team.command("issues", "covers", "--any-cause").exit()).isEqualTo(2);
+  }
+
+  @Test
   void theVariableNamesALineAndAnOptionWinsOverIt() throws Exception {
     Team team = team("variable", Role.WRITE);
     assertThat(withLineVariable(team.submitWords("pull", "x", GATE, "--base=main"))).isOne();
@@ -162,13 +196,13 @@ class LinesTest {
   @Test
   void deletingABatchChangesNoNight() throws IOException {
     Team team = team("deleted", Role.WRITE);
-    team.night("mon", "xxxx");
-    team.night("tue", "....");
+    team.night("mon", "xxxxxx");
+    team.night("tue", "......");
     assertThat(team.command("delete", "batch", "deleted-tue").exit()).isZero();
-    assertThat(team.night("wed", "xxxx").err()).contains(" back, in 4 runs");
+    assertThat(team.night("wed", "xxxxxx").err()).contains(" back, in 6 runs");
     team.command("delete", "batch", "deleted-mon");
     team.command("delete", "batch", "deleted-wed");
-    assertThat(team.night("thu", "xxxx").exit()).isZero();
+    assertThat(team.night("thu", "xxxxxx").exit()).isZero();
   }
 
   @Test

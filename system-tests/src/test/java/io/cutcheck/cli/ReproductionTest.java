@@ -128,7 +128,8 @@ class ReproductionTest {
     SeededTeam loan = team("loan");
     String issue = Team.issueOf(loan.submit("1", "x", "--fail-on-new"));
     assertThat(loan.command("issues", "loan", "--mute", issue).out()).contains("muted by loan-ci,");
-    assertThat(loan.command("digest", "loan-1", "--fail-on-new").out()).contains("muted by `loan-ci`");
+    assertThat(loan.command("digest", "loan-1", "--fail-on-new").out())
+        .contains("muted by `loan-ci`");
   }
 
   private static SeededTeam team(String name) throws IOException {

@@ -21,6 +21,7 @@ import java.util.List;
  * @param openOn the lines on which it is open. In a digest that is as of before the batch
  * @param resolved whether a person has closed it, and no line has it open
  * @param anyCause whether its mute covers every failure of its questions
+ * @param muteLacksRate whether no whole batch had it when it was muted, so that nothing is excused
  * @param allowance in a digest, what excuses it there; else null
  */
 public record Issue(
@@ -41,6 +42,7 @@ public record Issue(
     List<String> openOn,
     boolean resolved,
     boolean anyCause,
+    boolean muteLacksRate,
     Allowance allowance) {
   /** The most urgent first. */
   public static final List<String> STATES = List.of("new", "back", "ongoing", "gone");
@@ -72,6 +74,7 @@ public record Issue(
         openOn,
         resolved,
         anyCause,
+        muteLacksRate,
         allowance);
   }
 
@@ -95,6 +98,7 @@ public record Issue(
         open,
         isResolved,
         anyCause,
+        muteLacksRate,
         null);
   }
 

@@ -132,6 +132,7 @@ class DigestAccumulatorTest {
             List.of(),
             false,
             false,
+            false,
             null);
     BatchDigest digest =
         accumulator

@@ -169,6 +169,7 @@ final class NightComparison {
         states.contains(State.OPEN) && lineName != null ? List.of(lineName) : List.of(),
         states.contains(State.RESOLVED) && !states.contains(State.OPEN),
         known.mute(id).filter(IssueRow.Mute::anyCause).isPresent(),
+        known.mute(id).filter(it -> it.failures().isEmpty()).isPresent(),
         rule.allowance(issue.prints()).orElse(null));
   }
 }

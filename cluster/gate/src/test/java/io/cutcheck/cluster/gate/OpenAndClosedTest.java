@@ -128,7 +128,7 @@ class OpenAndClosedTest {
 
     assertThat(played.gate(shard, PULL)).isOne();
     assertThat(gate(PULL, 100, 50)).isOne();
-    assertThat(issue(0).note()).isEqualTo("PAY-412");
+    assertThat(issue(0).muteLacksRate()).isTrue();
   }
 
   @ParameterizedTest

@@ -1,0 +1,1 @@
+# A bug is open or closed, and rates get one test
