@@ -20,6 +20,7 @@ log that was left out rejected some sound run, and the other way round. Three su
 - **A client sends a stand-in.** In place of a file that breaks the rule, a packed folder has a few bytes under the same path that break it in the same way. The node applies the one rule and gives the same message, and no core dump travels. The Python client sends the files themselves, so it has no copy of the rule.
 - **`--ignore` never hides a log,** a manifest or a library's mark of a lost event. `--ignore '*'` is then safe to type.
 - **Logs that are acknowledged get a warning.** That holds for stored runs, and for the same logs sent again under their name. Clients up to 3.1 left harmless binary files out of the tar, so a node can't tell a file that is new from one that it never saw. With no warning, a run that 2.1 stored with a misnamed log would pass `--strict`.
+- **`verify` needs `--ignore` repeated,** and its refusal names that option. Letting it check any report with a mere note was built and dropped: it then exited 0 for a pass of a run that has a misnamed log.
 - **Files among runs are still told by their first bytes** (`FileSignature`), since `submit 'night/*'` must pass over a chart or a report, and no manifest speaks for that folder.
 
 ## The libraries' manifest
