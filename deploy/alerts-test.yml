@@ -11,7 +11,7 @@ tests:
         alertname: CutcheckVerdictsDisagree
         exp_alerts:
           - exp_labels: {severity: critical, job: cutcheck, instance: n1}
-            exp_annotations: {summary: "Two checks of one run disagreed, which is a bug or bad hardware"}
+            exp_annotations: {summary: "Two checks of one run disagreed, or the catalog lacks a client's receipt: see alarms in /v1/cluster"}
   - interval: 1m
     input_series:
       - {series: 'cutcheck_leader{job="cutcheck",instance="n1"}', values: '1 1 0+0x30'}

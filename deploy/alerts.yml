@@ -6,7 +6,7 @@ groups:
       - alert: CutcheckVerdictsDisagree
         expr: increase(cutcheck_alarms_total[1h]) > 0
         labels: {severity: critical}
-        annotations: {summary: "Two checks of one run disagreed, which is a bug or bad hardware"}
+        annotations: {summary: "Two checks of one run disagreed, or the catalog lacks a client's receipt: see alarms in /v1/cluster"}
       # With no node up, the other rules have nothing to go by, and fall silent.
       - alert: CutcheckAllNodesDown
         expr: absent(up{job="cutcheck"} == 1)

@@ -17,6 +17,8 @@ import urllib.request
 import warnings
 from pathlib import Path
 
+from .receipts import Receipts
+
 from .packing import pack
 
 _WAIT_SECONDS = 20
@@ -24,11 +26,15 @@ _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a lo
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
+_API_VERSION = "4"
 _RETRIED_STATUSES = (429, 502, 503, 504)
 
 
 class ClusterError(Exception):
-    """The cluster refused a call. `problem` is its answer, with `rejected` for inconsistent logs."""
+    """The cluster refused a call. `problem` is its answer, with `rejected` for inconsistent logs.
+
+    With the status 412, the cluster has lost calls that it had acknowledged to this client.
+    """
 
     def __init__(self, status, problem):
         super().__init__(f"{status}: {json.dumps(problem)}")
@@ -54,6 +60,7 @@ class Client:
             raise ValueError("a token is one line of printable ASCII")
         self._timeout = timeout
         self._ssl_context = ssl_context
+        self._receipts = Receipts()
 
     def put_suite(self, name, toml):
         """Stores a suite, given as text or as a Path. Fails if the name has other questions."""
@@ -177,28 +184,56 @@ class Client:
 
     def _send(self, method, url, body, content_type, silence, patience):
         server = self._servers[self._current]
-        watchdog = _Watchdog(server, self._ssl_context, silence, patience)
+        position = None if method == "GET" else self._position(server, silence)
         request = self._request(method, server + url)
-        if method != "GET":
-            request.add_header("Cutcheck-Sent-At", self._position(server, silence))
+        if position:
+            request.add_header("Cutcheck-Sent-At", position)
         if body:
             request.add_header("Content-Type", content_type)
         if isinstance(body, Path):
             with body.open("rb") as request.data:
                 request.add_header("Content-Length", str(body.stat().st_size))
-                return watchdog.answer(request)
+                return self._answer(server, request, silence, patience)
         request.data = body or None
-        return watchdog.answer(request)
+        return self._answer(server, request, silence, patience)
 
     def _position(self, server, silence):
         """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. No write goes without."""
         request = self._request("GET", server + _url("cluster", "position"))
-        if position := _Watchdog(server, self._ssl_context, silence).answer(request)[0].get("position"):
+        if position := self._answer(server, request, silence, _SOCKET_TIMEOUT_SECONDS)[0].get("position"):
             return position
         raise http.client.HTTPException(f"{server} tells no position, as every node does")
 
+    def _answer(self, server, request, silence, patience):
+        """Returns the answer and its Location. It shows the receipts, and keeps the one that it gets, also with a refusal."""
+        shown = self._receipts.held()
+        if shown:
+            request.add_header("Cutcheck-Receipt", ",".join(map(str, shown)))
+        try:
+            answer, headers = _Watchdog(server, self._ssl_context, silence, patience).answer(request)
+        except urllib.error.HTTPError as refusal:
+            self._receipts.keep(refusal.headers.get("Cutcheck-Receipt", ""), shown)
+            if refusal.code == http.HTTPStatus.NOT_FOUND and "Cutcheck-Api" not in refusal.headers:
+                self._require_no_older_node(server, silence)
+            raise
+        self._receipts.keep(headers.get("Cutcheck-Receipt", ""), shown)
+        if "Cutcheck-Api" not in headers:
+            self._require_no_older_node(server, silence)
+        return answer, headers.get("Location")
+
+    def _require_no_older_node(self, server, silence):
+        """An answer without a version is an older node's, or a gateway's. Every node tells its own."""
+        try:
+            api = _Watchdog(server, self._ssl_context, silence).answer(self._request("GET", server + "/openapi.json"))[0]
+        except urllib.error.HTTPError as refusal:
+            if refusal.code in _RETRIED_STATUSES:
+                raise
+            return
+        if older := re.fullmatch(r"[0-3](\..*)?", (api or {}).get("info", {}).get("version", "")):
+            raise ClusterError(0, {"detail": f"{server} runs cutcheck {older[0]}, which is too old for this client. Upgrade the cluster first"})
+
     def _request(self, method, url):
-        request = urllib.request.Request(url, method=method)
+        request = urllib.request.Request(url, headers={"Cutcheck-Api": _API_VERSION}, method=method)
         if self._token:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         return request
@@ -234,7 +269,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
         threading.Thread(target=self._watch, args=[ended], daemon=True).start()
         try:
             with urllib.request.build_opener(self).open(request, timeout=self._probe["timeout"]) as response:
-                return _whole(response), response.headers.get("Location")
+                return _whole(response), response.headers
         finally:
             ended.set()
 

@@ -1,15 +1,18 @@
 """Runs the client against a real cluster of three nodes."""
 
 import contextlib
+import hashlib
 import http.server
 import json
 import os
 import select
+import shutil
 import signal
 import socket
 import subprocess
 import threading
 import urllib.request
+from pathlib import Path
 
 import pytest
 
@@ -269,3 +272,28 @@ def test_a_refusal_that_comes_before_the_body_is_read_is_the_answer(tmp_path):
                 Client(f"http://127.0.0.1:{node.server_port}", timeout=20).upload("r", tmp_path / "large.tar")
         finally:
             node.shutdown()
+
+
+def test_a_cluster_that_has_lost_this_clients_call_refuses_it(tmp_path):
+    cluster, folder, port = [find_program(), "cluster"], tmp_path / "cluster", free_port_block()
+    up, down = cluster + ["up", "--nodes", "1", "--port", str(port), "--dir", folder], cluster + ["down", "--dir", folder]
+    client, url = Client(f"http://127.0.0.1:{port}"), f"http://127.0.0.1:{port}"
+    try:
+        subprocess.run(up, check=True)
+        client.put_suite("kept", "[q]\nquery = 'possibly true'")
+        subprocess.run(down, check=True)
+        shutil.copytree(folder, tmp_path / "copy")
+        subprocess.run(up, check=True)
+        client.put_suite("lost", "[q]\nquery = 'possibly true'")
+        subprocess.run(down, check=True)
+        for heard in folder.glob("*/heard"):  # As a reboot does.
+            Path("/dev/shm", "cutcheck-heard-" + hashlib.sha256(bytes(heard)).hexdigest()).unlink(missing_ok=True)
+        shutil.rmtree(folder)
+        (tmp_path / "copy").rename(folder)
+        subprocess.run(up, check=True)
+        for number in range(20):
+            Client(url).put_suite(f"other-{number}", "[q]\nquery = 'possibly true'")
+        with pytest.raises(ClusterError, match="412.*lacks the receipt"):
+            client.batch_summary("night", "kept")
+    finally:
+        subprocess.run(down)

@@ -19,7 +19,8 @@ import picocli.CommandLine.Spec;
     name = "rebuild",
     description =
         "Replay the archive of a catalog that has stopped, with every call that it acknowledged."
-            + " Start all nodes first. A cluster that serves is left as it is. Exits with 2, and"
+            + " Start all nodes first. A cluster that serves is left as it is, but for --force"
+            + " after it has refused a receipt. Exits with 2, and"
             + " changes nothing, if calls may be missing or another cluster is using the bucket.")
 final class RebuildCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

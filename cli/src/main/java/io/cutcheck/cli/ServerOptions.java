@@ -1,6 +1,8 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.ReceiptFolder;
+import io.cutcheck.cluster.client.ReceiptStore;
 import io.cutcheck.cluster.security.Tls;
 import io.cutcheck.cluster.security.TokenText;
 import java.io.IOException;
@@ -11,11 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** How a client command reaches a cluster. A token is never an argument, which others could see. */
 final class ServerOptions {
   private static final String TOKEN_VARIABLE = "CUTCHECK_TOKEN";
+
+  @Spec private CommandSpec spec;
 
   @Option(
       names = "--server",
@@ -47,10 +54,34 @@ final class ServerOptions {
   ClusterClient connect(List<URI> servers, Duration patience) {
     try {
       return new ClusterClient(
-          servers, token(), authority == null ? null : Tls.trusting(authority), patience);
+          servers,
+          token(),
+          authority == null ? null : Tls.trusting(authority),
+          patience,
+          receipts());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private ReceiptStore receipts() {
+    Path home = folderIn("HOME").orElse(Path.of(System.getProperty("user.home")));
+    Path folder =
+        folderIn("XDG_STATE_HOME")
+            .orElse(home.resolve(".local/state"))
+            .resolve("cutcheck/receipts");
+    return new ReceiptFolder(
+        folder,
+        why ->
+            spec.commandLine()
+                .getErr()
+                .println(
+                    "cutcheck: warning: receipts can't be kept in %s (%s), so a later command would not notice if the cluster lost this one's calls. Set XDG_STATE_HOME to a folder that lasts"
+                        .formatted(folder, why)));
+  }
+
+  private static Optional<Path> folderIn(String variable) {
+    return Optional.ofNullable(System.getenv(variable)).map(Path::of).filter(Path::isAbsolute);
   }
 
   /** Null if there is none. A secret that was made from a file keeps the line's end. */

@@ -181,8 +181,7 @@ final class SubmitCommand implements Callable<Integer> {
     var uploader =
         new BatchUploader(
             cluster,
-            new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven(), ignore.files()),
-            declaredRuns != null);
+            new UploadOptions(suite, batch, tags.tags(), suiteOptions.anyGiven(), ignore.files()));
     try (var sender = new RunSender(uploader, parallel > 0 ? parallel : usualParallel())) {
       var inBuckets = new ArrayList<S3Location>();
       for (String argument : runs) {

@@ -58,6 +58,18 @@ final class TestCluster implements AutoCloseable {
     return new Machine(command, Path.of(node.data()), Path.of(node.log()));
   }
 
+  /** A further node, which is no keeper. The caller starts and ends it. */
+  Machine newcomer(String id, Path data, int port) {
+    var command = new ArrayList<>(cluster.nodes().getFirst().command());
+    command.set(command.indexOf("--id") + 1, id);
+    command.set(command.indexOf("--data") + 1, data.toString());
+    command.set(command.indexOf("--port") + 1, Integer.toString(port));
+    int keeperPort = command.indexOf("--keeper-port");
+    command.remove(keeperPort);
+    command.set(keeperPort, "--no-keeper");
+    return new Machine(command, data, Path.of(data + ".log"));
+  }
+
   URI url(int index) {
     return urls().get(index);
   }

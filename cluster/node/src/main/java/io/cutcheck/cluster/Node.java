@@ -11,10 +11,12 @@ import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.InitRoute;
 import io.cutcheck.cluster.http.NodeStatus;
+import io.cutcheck.cluster.http.OlderClients;
 import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.PeerRoutes;
 import io.cutcheck.cluster.http.PositionFilter;
 import io.cutcheck.cluster.http.Readiness;
+import io.cutcheck.cluster.http.ReceiptFilter;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.TeamRoutes;
@@ -183,7 +185,10 @@ public final class Node implements AutoCloseable {
         new HttpServer(
             settings.place(),
             settings.allowedHosts(),
-            routes.behind(new PositionFilter(catalog)),
+            routes
+                .behind(new OlderClients())
+                .behind(new PositionFilter(catalog))
+                .behind(new ReceiptFilter(catalog, log::receipt, metrics)),
             readiness,
             metrics));
   }

@@ -29,11 +29,8 @@ import java.util.Set;
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
  * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}.
- *
- * @param isSizeDeclared whether the batch is known to be short without a pattern's runs. It is then
- *     not told of one that matches nothing, which a node of 3.0 would hold against it for good
  */
-public record BatchUploader(ClusterClient cluster, UploadOptions options, boolean isSizeDeclared) {
+public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
   private static final int ROUNDS = 3;
 
@@ -170,9 +167,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
 
   private NamedResult unmatched(String name, Object pattern, UploadOrigin folder)
       throws IOException, InterruptedException {
-    if (!isSizeDeclared) {
-      withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
-    }
+    withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
     return malformed(name, "nothing matches " + pattern);
   }
 
@@ -180,8 +175,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options, boolea
     return new BatchUploader(
         cluster,
         new UploadOptions(
-            options.suite(), options.batch(), Map.of(), options.altered(), options.ignored()),
-        isSizeDeclared);
+            options.suite(), options.batch(), Map.of(), options.altered(), options.ignored()));
   }
 
   /**

@@ -46,7 +46,14 @@ public final class ClusterClient implements AutoCloseable {
    * @param patience how long to keep trying while the cluster serves nothing at all
    */
   public ClusterClient(List<URI> servers, String token, SSLContext tls, Duration patience) {
-    this.servers = new RetryingSender(servers, token, tls, patience);
+    this(servers, token, tls, patience, ReceiptStore.inMemory());
+  }
+
+  /** The same, with receipts that may outlast this client, as in a {@link ReceiptFolder}. */
+  public ClusterClient(
+      List<URI> servers, String token, SSLContext tls, Duration patience, ReceiptStore receipts) {
+    this.servers =
+        new RetryingSender(servers, token, tls, patience, RetryingSender.FIRST_DEADLINE, receipts);
   }
 
   public void putSuite(String suite, String toml) throws IOException, InterruptedException {

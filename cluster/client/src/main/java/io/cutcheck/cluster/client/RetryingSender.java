@@ -51,7 +51,7 @@ final class RetryingSender implements AutoCloseable {
   /**
    * For a first attempt, beyond its {@code wait}. A call may rightly take longer, so that grows.
    */
-  private static final Duration FIRST_DEADLINE = Duration.ofSeconds(35);
+  static final Duration FIRST_DEADLINE = Duration.ofSeconds(35);
 
   private static final int DEADLINE_GROWTH = 4;
   private static final Pattern WAIT = Pattern.compile("[?&]wait=(\\d{1,9})");
@@ -63,6 +63,7 @@ final class RetryingSender implements AutoCloseable {
   private final Duration patience;
   private final Duration firstDeadline;
   private final HttpClient http;
+  private final ReceiptExchange receipts;
   private volatile boolean warm;
   private final AtomicInteger turn =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
@@ -76,9 +77,20 @@ final class RetryingSender implements AutoCloseable {
 
   RetryingSender(
       List<URI> urls, String token, SSLContext tls, Duration patience, Duration firstDeadline) {
+    this(urls, token, tls, patience, firstDeadline, ReceiptStore.inMemory());
+  }
+
+  RetryingSender(
+      List<URI> urls,
+      String token,
+      SSLContext tls,
+      Duration patience,
+      Duration firstDeadline,
+      ReceiptStore store) {
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no server");
     }
+    this.receipts = new ReceiptExchange(store);
     this.token = token;
     this.patience = patience;
     this.firstDeadline = firstDeadline;
@@ -153,6 +165,8 @@ final class RetryingSender implements AutoCloseable {
           pauseMillis =
               Math.min(1000 * secondsToWait(response), Math.max(1000, patience.toMillis()));
         }
+      } catch (ClusterException e) {
+        throw e;
       } catch (IOException e) {
         server.failed();
         if (e instanceof AttemptDeadline.Passed) {
@@ -265,7 +279,9 @@ final class RetryingSender implements AutoCloseable {
   }
 
   private HttpRequest.Builder request(ServerHealth server, String path) {
-    var request = HttpRequest.newBuilder(server.at(path));
+    var request =
+        HttpRequest.newBuilder(server.at(path))
+            .header(ApiHeaders.API, Integer.toString(ApiHeaders.API_VERSION));
     return token == null ? request : request.header("Authorization", "Bearer " + token);
   }
 
@@ -276,7 +292,46 @@ final class RetryingSender implements AutoCloseable {
       HttpRequest.Builder request,
       BodyHandler<byte[]> reader)
       throws IOException, InterruptedException {
-    var answer = http.sendAsync(request.build(), deadline.watching(reader));
+    HttpResponse<byte[]> answer =
+        receipts.send(request, built -> await(server, allowedSilence, deadline, built, reader));
+    if (answer.headers().firstValue(ApiHeaders.API).isPresent()) {
+      if (answer.statusCode() == ClusterException.RECEIPT_MISSING) {
+        throw new ClusterException(answer.statusCode(), ClusterClient.detail(answer));
+      }
+    } else if (answer.statusCode() < 500) {
+      requireNoOlderNode(server, allowedSilence, deadline);
+    }
+    return answer;
+  }
+
+  /** An answer without a version is an older node's, or a gateway's. Every node tells its own. */
+  private void requireNoOlderNode(
+      ServerHealth server, Duration allowedSilence, AttemptDeadline deadline)
+      throws IOException, InterruptedException {
+    HttpRequest request = request(server, "/openapi.json").build();
+    HttpResponse<byte[]> answer =
+        await(server, allowedSilence, deadline, request, BodyHandlers.ofByteArray());
+    if (answer.statusCode() >= 500) {
+      throw new IOException("it does not tell its version");
+    }
+    String version =
+        answer.statusCode() == 200 ? JSON.readTree(answer.body()).at("/info/version").asText() : "";
+    if (version.matches("[0-3](\\..*)?")) {
+      throw new ClusterException(
+          0,
+          "%s runs cutcheck %s, which is too old for this client. Upgrade the cluster first"
+              .formatted(server.url(), version));
+    }
+  }
+
+  private HttpResponse<byte[]> await(
+      ServerHealth server,
+      Duration allowedSilence,
+      AttemptDeadline deadline,
+      HttpRequest request,
+      BodyHandler<byte[]> reader)
+      throws IOException, InterruptedException {
+    var answer = http.sendAsync(request, deadline.watching(reader));
     try {
       for (Duration waited = LOOK_EVERY; ; waited = waited.plus(LOOK_EVERY)) {
         try {

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.cutcheck.cluster.common.FreePorts;
-import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.trace.IgnoredFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,7 +17,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,22 +48,6 @@ class RetryingSenderTest {
       assertThat(sender.send("PUT", "/path", ofString("body")).statusCode()).isEqualTo(201);
     }
     assertThat(received).hasSize(6).containsOnly("PUT /path Bearer secret body");
-  }
-
-  @Test
-  void anEmptyPatternIsSentOnlyIfNoSizeIsDeclared() throws Exception {
-    S3Location pattern = S3Location.parse("s3://logs/night/*");
-    var options = new UploadOptions("s", "b", Map.of(), false, IgnoredFiles.NONE);
-    try (var cluster = new ClusterClient(List.of(answering(404)))) {
-      servers.getFirst().createContext("/v1/cluster/position", call -> answer(call, 200));
-      servers.getFirst().createContext("/v1/runs", call -> answer(call, 400));
-
-      new BatchUploader(cluster, options, true).unmatched(pattern);
-      assertThat(received).isEmpty();
-
-      new BatchUploader(cluster, options, false).unmatched(pattern);
-      assertThat(received).anyMatch(call -> call.startsWith("PUT /v1/runs/"));
-    }
   }
 
   @Test

@@ -8,5 +8,16 @@ public final class ApiHeaders {
   /** Of a 428: the position with which to repeat the write. */
   public static final String POSITION = "Cutcheck-Position";
 
+  /** Of the answer to a write: its {@link Receipt}. Of any call: those to check, with commas. */
+  public static final String RECEIPT = "Cutcheck-Receipt";
+
+  /** Of an answer: the id of the cluster, as its receipts begin. */
+  public static final String CLUSTER = "Cutcheck-Cluster";
+
+  /** Of calls and answers: {@link #API_VERSION}. Releases before 4.0 send none. */
+  public static final String API = "Cutcheck-Api";
+
+  public static final int API_VERSION = 4;
+
   private ApiHeaders() {}
 }

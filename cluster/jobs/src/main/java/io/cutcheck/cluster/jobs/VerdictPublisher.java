@@ -55,7 +55,7 @@ public final class VerdictPublisher {
     this.metrics = metrics;
     alarms =
         Counter.builder("cutcheck.alarms")
-            .description("checks of one run that have disagreed")
+            .description("checks that have disagreed, and receipts that the catalog lacks")
             .register(metrics);
   }
 

@@ -7,9 +7,11 @@ import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.SightingFile;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Receipt;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.peer.PeerEndpoint;
@@ -148,6 +150,11 @@ public final class CatalogService implements AutoCloseable {
     return client;
   }
 
+  /** For the catalog's {@link Catalog#position}. It costs no traffic. */
+  public Optional<Receipt> receipt() {
+    return heard.newest().map(at -> new Receipt(at.cluster(), at.position(), at.open()));
+  }
+
   /** To be served whether or not the node is ready. */
   public List<PeerEndpoint> endpoints() {
     return List.copyOf(endpoints);
@@ -237,10 +244,19 @@ public final class CatalogService implements AutoCloseable {
               backup,
               summary.map(BackupSummary::owner).orElse(null));
       RebuildResult result = ask(repair);
-      if (!result.changed()) {
-        new ServingCheck(context, client, heard, summary).requireNothingLacking();
+      if (result.changed()) {
+        return result;
       }
-      return result;
+      new ServingCheck(context, client, heard, summary).requireNothingLacking();
+      if (!(client.read(new ReceiptAlarm.Read()).orElse(null) instanceof ReceiptAlarm alarm)) {
+        return result;
+      }
+      if (!options.force()) {
+        return new RebuildResult(
+            false, result.position(), result.message() + " But " + alarm.message() + ".");
+      }
+      stopFor(alarm.receipt());
+      return ask(repair);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("the node is stopping", e);
@@ -268,6 +284,17 @@ public final class CatalogService implements AutoCloseable {
     }
     awaitReady();
     return done.result();
+  }
+
+  /** On the operator's word, shows the keepers what a node would that had heard of that. */
+  private void stopFor(Receipt lost) {
+    var seen = new Sighting(lost.cluster(), lost.position(), lost.term());
+    var witness = new LogCall.Caller(seen, context.level());
+    try {
+      client.call(LogCall.READ, new LogCall.Read(witness, null, true));
+    } catch (Unavailable stopped) {
+      // The rebuild that follows finds out whether it has.
+    }
   }
 
   private void awaitReady() throws Unavailable, InterruptedException {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.Sighting;
 import io.cutcheck.cluster.archive.SightingFile;
+import java.util.Optional;
 
 /** The newest confirmed position that this node has heard of. */
 final class HeardPosition {
@@ -25,6 +26,11 @@ final class HeardPosition {
       file.hear(at);
       accepted = file.newest().orElseThrow();
     }
+  }
+
+  /** Empty until a keeper has named one. */
+  Optional<Sighting> newest() {
+    return Optional.ofNullable(accepted);
   }
 
   /** Zero until a keeper has named one. */

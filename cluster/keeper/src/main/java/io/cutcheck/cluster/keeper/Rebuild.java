@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.team.RestoredAccess;
 import io.cutcheck.cluster.common.Prefixes;
@@ -89,6 +90,10 @@ final class Rebuild {
       RebuildSource source = RebuildSource.survey(context, chain.head().block());
       source.replay(rows);
       source.doubtBackup(repair.backupOf(), rows);
+      // Only the operator can say that the receipt is genuine.
+      if (repair.force() && rows.read(new ReceiptAlarm.Read()::read).isPresent()) {
+        source.doubts().add("a client has a receipt that the archive lacks");
+      }
       if (source.doubts().isEmpty()) {
         if (isOfOtherCluster(repair.backupOf(), rows)) {
           throw new RebuildRefused(

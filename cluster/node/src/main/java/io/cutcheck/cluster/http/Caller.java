@@ -20,9 +20,6 @@ record Caller(String name, Role role, Prefixes prefixes) {
   private static final Set<String> FILTERED =
       Set.of("/v1/runs", "/v1/batches", "/v1/suites", "/v1/trail", "/v1/cluster/position");
 
-  private static final Set<String> UPLOADS =
-      Set.of("PUT " + UploadRoutes.PATTERN, "POST /v1/batches/{batch}/runs");
-
   /** Fails unless the role allows the route, and the prefixes every name in the call's URL. */
   void requireAllowed(Routes.Route route, HttpCall call) {
     if (!role.includes(route.role())) {
@@ -45,7 +42,7 @@ record Caller(String name, Role role, Prefixes prefixes) {
     call.batch().ifPresent(this::requireOwn);
     Optional.ofNullable(call.uncheckedName("batch")).ifPresent(this::requireOwn);
     // An upload's route looks at its other names, since its batch must hear of a refusal.
-    if (!UPLOADS.contains(route.method() + " " + route.pattern())) {
+    if (!route.uploads()) {
       inPath.forEach(this::requireOwn);
       call.parameter("suite").ifPresent(this::requireOwn);
       // In a listing it is a time, and elsewhere a batch.

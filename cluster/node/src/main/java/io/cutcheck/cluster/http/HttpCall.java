@@ -23,9 +23,11 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
@@ -50,6 +52,11 @@ public final class HttpCall implements PeerEndpoint.Request {
     void write(OutputStream out) throws IOException;
   }
 
+  /** May still add headers, or turn the answer into a 503. */
+  interface Step {
+    void take(HttpCall call) throws Unavailable;
+  }
+
   private final Request request;
   private final Response response;
   private final RequestBody body;
@@ -60,6 +67,8 @@ public final class HttpCall implements PeerEndpoint.Request {
   private long drainBytes = 64 << 20;
   private Optional<Call> arrival = Optional.empty();
   private Runnable onReplyMade = () -> {};
+  private Step beforeSuccess = _ -> {};
+  private boolean isOlderClients;
   private boolean guarded;
   private Caller caller;
 
@@ -133,7 +142,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private Fields wellEncodedParameters() {
     if (parameters == null) {
       parameters = new Fields(true);
-      for (String pair : Objects.toString(request.getHttpURI().getQuery(), "").split("&")) {
+      for (String pair : rawQuery().split("&")) {
         try {
           UrlEncoded.decodeUtf8To(pair, 0, pair.length(), parameters::add, false, false, false);
         } catch (RuntimeException _) {
@@ -179,6 +188,21 @@ public final class HttpCall implements PeerEndpoint.Request {
 
   public Optional<String> requestHeader(String name) {
     return Optional.ofNullable(request.getHeaders().get(name));
+  }
+
+  /** In lower case, and in the order in which they came. */
+  List<String> requestHeaderNames() {
+    return request.getHeaders().stream().map(HttpField::getLowerCaseName).toList();
+  }
+
+  /** As it was sent, or empty. */
+  String rawQuery() {
+    return Objects.toString(request.getHttpURI().getQuery(), "");
+  }
+
+  /** The next bytes of the body, which stay in it. */
+  byte[] peek(int mostBytes) throws IOException {
+    return body.peek(mostBytes);
   }
 
   /** The body's stated length, or -1. */
@@ -328,6 +352,14 @@ public final class HttpCall implements PeerEndpoint.Request {
     out.close();
   }
 
+  void markAsOlderClients() {
+    isOlderClients = true;
+  }
+
+  boolean isOlderClients() {
+    return isOlderClients;
+  }
+
   void madeBy(Caller known) {
     caller = known;
   }
@@ -367,6 +399,10 @@ public final class HttpCall implements PeerEndpoint.Request {
     }
   }
 
+  void beforeSuccess(Step step) {
+    beforeSuccess = step;
+  }
+
   /** Makes this a writing call. */
   void arrivedAs(Call sent) {
     arrival = Optional.of(sent);
@@ -389,7 +425,7 @@ public final class HttpCall implements PeerEndpoint.Request {
         HttpJson.MAPPER.writeValueAsBytes(problem.json()));
   }
 
-  private void start(int status, String mediaType, long length) {
+  private void start(int status, String mediaType, long length) throws Unavailable {
     setStatus(status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, mediaType);
     if (length >= 0) {
@@ -398,9 +434,12 @@ public final class HttpCall implements PeerEndpoint.Request {
     response.getHeaders().put("X-Content-Type-Options", "nosniff");
   }
 
-  private void setStatus(int status) {
+  private void setStatus(int status) throws Unavailable {
     if (arrival.isPresent() && !guarded && status < 300) {
       throw new IllegalStateException("a route that writes must go by HttpCall.asSent");
+    }
+    if (status < 300) {
+      beforeSuccess.take(this);
     }
     finishReading();
     response.setStatus(status);

@@ -16,7 +16,8 @@ import java.io.IOException;
  */
 public record PositionFilter(Catalog catalog) implements Routes.Filter {
   @Override
-  public void handle(Routes.Route route, HttpCall call) throws IOException, InterruptedException {
+  public void handle(Routes.Route route, HttpCall call, Routes.Handler next)
+      throws IOException, InterruptedException {
     if (route.writes()) {
       call.arrivedAs(
           call.requestHeader(ApiHeaders.SENT_AT).orElse(null) instanceof String stated
@@ -24,7 +25,7 @@ public record PositionFilter(Catalog catalog) implements Routes.Filter {
               : Call.at(catalog.barrier()).asUndated());
     }
     try {
-      route.handler().handle(call);
+      next.handle(call);
     } catch (Unavailable e) {
       if (!Refusal.is(Refusal.Kind.UNDATED, e)) {
         throw e;

@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.http;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.time.Duration;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.server.Request;
@@ -16,7 +18,7 @@ final class RequestBody extends InputStream {
   private static final Duration GRACE = Duration.ofSeconds(60);
   private static final long LEAST_BYTES_A_SECOND = 8 << 10;
 
-  private final InputStream in;
+  private InputStream in;
   private final Server server;
   private long startedAtNanos;
   private long count;
@@ -29,6 +31,13 @@ final class RequestBody extends InputStream {
 
   boolean started() {
     return started;
+  }
+
+  byte[] peek(int mostBytes) throws IOException {
+    byte[] next = readNBytes(mostBytes);
+    in = new SequenceInputStream(new ByteArrayInputStream(next), in);
+    count -= next.length;
+    return next;
   }
 
   @Override

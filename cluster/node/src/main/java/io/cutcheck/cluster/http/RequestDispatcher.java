@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.http;
 
+import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
@@ -74,6 +75,7 @@ final class RequestDispatcher extends Handler.Abstract {
     // A handler that waits is not idle. A read or write that stalls still times out.
     request.addIdleTimeoutListener(_ -> false);
     var call = new HttpCall(request, response);
+    call.header(ApiHeaders.API, Integer.toString(ApiHeaders.API_VERSION));
     String pattern = "none";
     try {
       try {

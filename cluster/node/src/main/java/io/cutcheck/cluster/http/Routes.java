@@ -23,14 +23,19 @@ public final class Routes {
    * @param writes whether it is a client's call that may change something
    */
   public record Route(String method, String pattern, Role role, boolean writes, Handler handler) {
+    boolean uploads() {
+      return "PUT".equals(method) && UploadRoutes.PATTERN.equals(pattern)
+          || "POST".equals(method) && "/v1/batches/{batch}/runs".equals(pattern);
+    }
+
     boolean isForClients() {
       return pattern.startsWith("/v1/");
     }
   }
 
-  /** Refuses a call, or passes it on to its route's handler. */
+  /** Refuses a call, or passes it on. */
   public interface Filter {
-    void handle(Route route, HttpCall call) throws IOException, InterruptedException;
+    void handle(Route route, HttpCall call, Handler next) throws IOException, InterruptedException;
   }
 
   private static final int LISTING_WAIT_SECONDS = 5;
@@ -134,7 +139,10 @@ public final class Routes {
     var filtered = new Routes();
     filtered.namedTokens = namedTokens;
     for (Route route : routes) {
-      Handler handler = route.isForClients() ? call -> filter.handle(route, call) : route.handler();
+      Handler handler =
+          route.isForClients()
+              ? call -> filter.handle(route, call, route.handler())
+              : route.handler();
       filtered.routes.add(
           new Route(route.method(), route.pattern(), route.role(), route.writes(), handler));
     }

@@ -42,6 +42,9 @@ record UploadCall(
       ResourceLookup lookup,
       UploadIntake intake,
       Map<String, UploadOrigin> origins) {
+    if (call.isOlderClients()) {
+      throw OlderClients.refusal();
+    }
     call.parameter("suite").ifPresent(call.caller()::requireOwn);
     SuiteChoice suite =
         call.nameParameter("suite").map(name -> ResourceLookup.choice(call, name)).orElse(null);

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -61,6 +62,9 @@ public final class Doubt {
         }
         EXTENT.put(tx, new Extent(old.beforeId, all, old.raisedAt));
       }
+      if (prefix.isEmpty()) {
+        ReceiptAlarm.clear(tx);
+      }
       if (open.isPresent() || !imported.isEmpty()) {
         AuditTrail.note(tx, call, "accept batches", prefix);
         touch(tx);
@@ -81,6 +85,7 @@ public final class Doubt {
 
   /** Puts the cluster in doubt, and voids whatever was accepted before. */
   public static void raise(Transaction tx) {
+    ReceiptAlarm.clear(tx);
     EXTENT.put(tx, new Extent(Long.MAX_VALUE, List.of(), tx.position()));
     touch(tx);
   }

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.Alarms;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -23,7 +24,12 @@ public record ClusterOverview() implements Query<ClusterOverview.Figures> {
     return new Figures(
         RunTable.count(rows),
         FileTable.count(rows),
-        Stream.concat(Alarms.all(rows).stream(), FailedRows.alarms(rows).stream()).toList(),
+        Stream.of(
+                new ReceiptAlarm.Read().read(rows).map(ReceiptAlarm::message).stream().toList(),
+                Alarms.all(rows),
+                FailedRows.alarms(rows))
+            .flatMap(List::stream)
+            .toList(),
         HistoryTable.level(rows));
   }
 }

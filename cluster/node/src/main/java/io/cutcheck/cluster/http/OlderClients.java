@@ -1,0 +1,100 @@
+package io.cutcheck.cluster.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.cutcheck.cluster.common.ApiHeaders;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses the uploads and gates of the clients of releases before 4.0, which have false passes of
+ * their own.
+ *
+ * <p>They never said who they are, and have the user agent of any program in their language. So
+ * each is known by a habit that the manual never asked of anybody. Those releases can't change, so
+ * neither does this list. A program that shares a habit is let in by {@link ApiHeaders#API}.
+ */
+public final class OlderClients implements Routes.Filter {
+  /** Those releases needed Java 25. */
+  private static final Pattern JDK = Pattern.compile("Java-http-client/(2[5-9]|[3-9]\\d)\\b.*");
+
+  private static final List<String> NEVER_SENT_BY_JAVA =
+      List.of("accept", "content-type", "expect", "upgrade");
+
+  /** Both clients of 3.1 cut the hashes to these lengths. */
+  private static final Pattern ORIGIN =
+      Pattern.compile("(^|&)origin=[0-9a-f]{8}\\.[0-9a-f]{12}\\.[0-9a-f]{7}\\b");
+
+  private static final Pattern ESCAPED_VERSION = Pattern.compile("(^|&)suite=[^&]*%40");
+
+  /** The mode, no owner, the size and no time, as Commons Compress has written them for us. */
+  private static final Pattern PACKED_BY_CUTCHECK =
+      Pattern.compile("(?s).{100}0100644 0000000 0000000 .{12}00000000000 ");
+
+  private static final int TAR_HEADER_BYTES = 148;
+
+  private static final List<String> ORDER_OF_PYTHON =
+      List.of("cutcheck-sent-at", "content-type", "content-length");
+
+  static HttpProblem refusal() {
+    return new HttpProblem(
+        400,
+        "upgrade this client to cutcheck 4.0 or later: older ones can pass what should fail, so the"
+            + " cluster refuses them. A program of your own gets in with the header \"%s: %d\""
+                .formatted(ApiHeaders.API, ApiHeaders.API_VERSION));
+  }
+
+  @Override
+  public void handle(Routes.Route route, HttpCall call, Routes.Handler next)
+      throws IOException, InterruptedException {
+    if (call.requestHeader(ApiHeaders.API).isEmpty()) {
+      if (isOlderGate(route, call)) {
+        throw refusal();
+      }
+      if (route.uploads() && (isOlderJavaUpload(call) || isOlderPythonUpload(call))) {
+        call.markAsOlderClients(); // Its route refuses it, since its batch must hear of that.
+      }
+    }
+    next.handle(call);
+  }
+
+  /** It had a body that means nothing. */
+  private static boolean isOlderGate(Routes.Route route, HttpCall call) {
+    return route.writes()
+        && route.pattern().endsWith("/gate")
+        && call.length() == "{}".length()
+        && isJava(call);
+  }
+
+  private static boolean isOlderJavaUpload(HttpCall call) throws IOException {
+    if (!isJava(call)) {
+      return false;
+    }
+    boolean mayBeOurs =
+        call.requestHeader(ApiHeaders.SENT_AT).isPresent()
+            || ESCAPED_VERSION.matcher(call.rawQuery()).find();
+    return ORIGIN.matcher(call.rawQuery()).find()
+        || mayBeOurs
+            && PACKED_BY_CUTCHECK
+                .matcher(new String(call.peek(TAR_HEADER_BYTES), ISO_8859_1))
+                .matches();
+  }
+
+  private static boolean isOlderPythonUpload(HttpCall call) {
+    return agent(call).startsWith("Python-urllib/")
+        && call.requestHeader("Content-Type").orElse("").equals("application/x-tar")
+        && (ORIGIN.matcher(call.rawQuery()).find()
+            || Collections.indexOfSubList(call.requestHeaderNames(), ORDER_OF_PYTHON) >= 0);
+  }
+
+  private static boolean isJava(HttpCall call) {
+    return JDK.matcher(agent(call)).matches()
+        && Collections.disjoint(call.requestHeaderNames(), NEVER_SENT_BY_JAVA);
+  }
+
+  private static String agent(HttpCall call) {
+    return call.requestHeader("User-Agent").orElse("");
+  }
+}
