@@ -151,7 +151,7 @@ class LayoutGuardTest {
             (shared == Shared.MACHINE ? log.machines : log.zones)
                 .put(node, log.keepers().contains(node) ? "first" : node);
           }
-          log.startAll();
+          log.found();
           log.awaitWhole();
           var three = List.of(new Terms.Promise(3, log.nodes, List.of()));
           log.execute(
