@@ -17,7 +17,7 @@ Somebody who wrote none of the product compared the documents of 3.0 with each o
 | 8 | the level rises only once every member reads it (P133), but an absent node counts for an hour | The hour stays, and both pages now say that a node which is down is no member. To count it for good would keep the level down wherever machines return under new names, and fixes of lost data wait for that level. See K32 |
 | 9 | "the same answer", with limits that follow the heap | The pages agree. See P16 below |
 | 10 | free steps beside the budget (P30); no budget suggested (P31) | Both promises stand, and now link to the details. The contract allows free work, and `budget = 0` needs it. Where no budget would help, naming one would be false |
-| 11 | no witness under `for`, and no schedule for `definitely not linearizable` (P3, P32) | **[Open](bugs/held-for-has-no-witness.md).** The contract prescribes both, and the brief wants a witness. The contract's owner has to choose |
+| 11 | no witness under `for`, and no schedule for `definitely not linearizable` (P3, P32) | [No fault](bugs/held-for-has-no-witness.md). The contract prescribes both, and since 4.0 says so |
 | 12 | what 1.0 had still works (P25), but `/admin/rebuild` and `--fail-on-new` changed | P25 holds: both came with 2.0. The contract has no `/admin`, and itself changed the gate. The glossary now leaves the former out, and points to the breaks |
 | 13 | an older client passes a short batch (P113) | [Fixed](bugs/older-client-passes-short-batch.md). The changelog's sentence is about 3.0 |
 | 14 | any number of nodes may go (P91), but that takes a rebuild; `cancelled` after a restore (P67) | P91 promises no loss, and names the rebuild. The second is [fixed](bugs/restore-cancels-expired-results.md) |

@@ -19,7 +19,7 @@ A verdict also became `incomplete` if its budget did not reach to the witness. T
 
 ## Test
 
-`GraphReportsTest` requires the documented form. `open-bugs/held-for-has-no-witness` asks for the promised one, and is expected to fail until the contract's owner chooses between them.
+`GraphReportsTest` requires the documented form. Since 4.0 the contract says that this is no fault: such a verdict has a confirmed proof, and no one cut could be its witness.
 
 ## Cost
 
