@@ -21,8 +21,9 @@ class TwoUsersBrowserTest {
     try (var browser = new Browser();
         var cluster = TestCluster.secured(folder.resolve("cluster"), 1)) {
       Team pay = team(cluster, "pay");
-      pay.night("mon", "x");
+      pay.submit("mon", "x");
       pay.command("submit", "--wait", "--batch=pay-mon", "--suite", team(cluster, "ads").suite());
+      pay.night("mon", "");
       String token = pay.command("token", "create", "ci", "--role=write", "--prefix=pay").out();
 
       browser.open(cluster.url(0) + "/#/");
@@ -60,12 +61,13 @@ class TwoUsersBrowserTest {
   }
 
   @Test
-  void theHomePageKeepsNoExcuseOnceItsIssueIsUnmuted() throws Exception {
+  void theHomePageKeepsNoAnswerOnceItsGateIsRepeated() throws Exception {
     try (var browser = new Browser();
         var cluster = TestCluster.secured(folder.resolve("cluster"), 1)) {
       Team pay = team(cluster, "pay");
       String issue = Team.issueOf(pay.night("mon", "x"));
       assertThat(pay.command("issues", "pay", "--mute", issue).exit()).isZero();
+      assertThat(pay.night("mon", "").exit()).isZero();
       browser.open(cluster.url(0) + "/#/");
       // With the page's clock stopped, no answer that it keeps ever grows too old.
       browser.evaluate("void (performance.now = () => 0)");
@@ -74,6 +76,7 @@ class TwoUsersBrowserTest {
       browser.awaitText(row, "nothing new");
 
       assertThat(pay.command("issues", "pay", "--unmute", issue).exit()).isZero();
+      assertThat(pay.night("mon", "").exit()).isOne();
 
       browser.awaitText(row, "1 issue not excused");
       assertThat(browser.evaluate("performance.now()")).isEqualTo(0L);

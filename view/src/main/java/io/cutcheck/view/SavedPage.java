@@ -189,7 +189,9 @@ public final class SavedPage {
     ObjectNode digest = JSON.valueToTree(accumulator.digest(batch, version));
     // A shard that was not gated says nothing of the gate, which comes after the last of them.
     boolean hasStanding = !"preview".equals(judged.at("/gate/source").asText());
-    (hasStanding ? Stream.of("gate", "short", "since", "tags", "issues") : Stream.of("short"))
+    (hasStanding
+            ? Stream.of("gate", "short", "since", "tags", "issues", "dormant")
+            : Stream.of("short"))
         .filter(judged::has)
         .forEach(field -> digest.set(field, judged.get(field)));
     if (judged.has("failed")) {

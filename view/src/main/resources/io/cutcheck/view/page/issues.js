@@ -4,8 +4,10 @@ import { button, errorNote, html, inBatch, link, number, path, plural, refill, r
 import { badge } from 'page/status.js';
 
 const STATES = ['new', 'back', 'ongoing', 'gone'];
+const AS_OF = 'As of the latest batch, leaving out pull requests unless only they have an issue';
 const MOST_BARS = 30;
 const MOST_RUNS = 50;
+const MOST_DORMANT = 20;
 
 const bareName = (suite) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
 const issuesLink = (suite, ...rest) => link('suites', bareName(suite), 'issues', ...rest);
@@ -36,10 +38,10 @@ function plot({ nights }) {
 
 const percent = (share) => `${Number((100 * share).toPrecision(2))}%`;
 
-const openness = ({ open_on: lines, resolved }) => (lines?.length ? `open on ${lines.join(', ')}` : resolved && 'resolved');
+const openness = ({ open_on: lines, resolved, state }) => (lines?.length ? `open on ${lines.join(', ')}` : resolved ? 'resolved' : state === 'gone' && 'closed');
 
 /** What the rate of an open or muted issue is held to, and what rise this batch could have shown. */
-const allowanceNote = ({ allowance: held }) => held && html('p.quiet.allowance',
+const allowanceNote = ({ allowance: held, alarming }) => held && !alarming && html('p.quiet.allowance',
   `Allowed: ${number(held.failed)} of ${plural(held.runs, 'run')}. `,
   held.least_noticed_rate == null ? 'This batch is too small to notice a rise.'
     : `The least rate that this batch is large enough to notice: ${percent(held.least_noticed_rate)}.`);
@@ -67,7 +69,15 @@ function issueCard(issue, suite) {
 const tally = (issues) => STATES.map((state) => `${issues.filter((issue) => issue.state === state).length} ${state}`).join(', ');
 
 /** What a batch's page leads with. */
-export const issuesOfBatch = ({ issues, since, suite, ungrouped }) => issues.length > 0 && [
+export const issuesOfBatch = (digest) => [issuesInBatch(digest), dormantNote(digest)];
+
+const dormantNote = ({ dormant, suite }) => dormant?.length > 0 && html('p.quiet.dormant',
+  'Open until resolved, though in no run, with the least rate that this batch could notice: ',
+  dormant.slice(0, MOST_DORMANT).map(({ id, allowance: { least_noticed_rate: rate } }, at) =>
+    [at > 0 && ', ', issueLink(suite, id), ` (${rate == null ? 'none' : percent(rate)})`]),
+  dormant.length > MOST_DORMANT ? `, and ${number(dormant.length - MOST_DORMANT)} more.` : '.');
+
+const issuesInBatch = ({ issues, since, suite, ungrouped }) => issues.length > 0 && [
   html('div.heading', html('h2.issues', `Issues: ${tally(issues)}`),
     html('span.quiet', since && ['after ', batchLink(since)], ungrouped > 0 && ' (still being grouped)'),
     html('a.aside', { href: issuesLink(suite) }, 'All nights’ issues')),
@@ -82,7 +92,7 @@ export async function issuesScreen({ show, signal }, suite) {
     refresh(body, html('div.heading', html('h1', `Issues of ${suite}`), html('span.quiet', tally(issues))),
       count > issues.length && html('p.note.warned', `These are the ${number(issues.length)} most urgent of ${number(count)}. "cutcheck issues" lists all.`),
       ungrouped > 0 && html('p.note.warned', 'Some failures are not yet grouped.'),
-      html('h2', issues.length ? 'As of the latest batch' : ungrouped ? 'None so far' : 'No failure has been found.'),
+      html('h2', issues.length ? AS_OF : ungrouped ? 'None so far' : 'No failure has been found.'),
       !issues.length && html('p.quiet', 'Runs that are rejected, cancelled or undecided are not counted here. Their batches show them.'),
       issues.map((issue) => issueCard(issue, suite)));
     return 15;
@@ -129,7 +139,7 @@ export async function issueScreen({ show, signal }, suite, id) {
     const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
     const origin = await load(`${path('v1', 'suites', suite, 'issues', id, 'origin')}?limit=${MOST_RUNS}`, { signal }).then(originTables, errorNote);
     shownAt = position;
-    refill(body, html('h1', `Issue ${issue.id}`), html('h2', 'As of the latest batch'), issueCard(issue, suite),
+    refill(body, html('h1', `Issue ${issue.id}`), html('h2', AS_OF), issueCard(issue, suite),
       triageForm(issue, change), refill(refusal),
       issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
         button('Undo', () => change('DELETE', part.id, 'merge'), { class: 'plain' }))),
