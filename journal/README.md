@@ -121,6 +121,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [farm-bars](farm-bars.md) | a small run at 8 ms, and where each of the farm's bars stands |
 | | [large-batches](large-batches.md) | stopping a batch early, retention by outcome, the cost of each question, and a digest of 100,000 runs |
 | | [stated-causes](stated-causes.md) | a question names its cause and what it follows from; what the default keys tell apart on etcd |
+| | [suite-causes](suite-causes.md) | the shipped suites' causes, and which planted bugs they tell apart |
 | | [suite-premises](suite-premises.md) | lock modes, refusals and unknown outcomes in the shipped suites, and what they cost |
 | | [default-and-timed](default-and-timed.md) | two forms that only the parser knows; a report that is enough for `verify` |
 | | [tipping-event](tipping-event.md) | shrink the witness, and lead with the event that it needs last |

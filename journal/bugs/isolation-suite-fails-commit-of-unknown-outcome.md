@@ -15,6 +15,7 @@ The suite knew only commits, each of which precedes whatever begins after it.
 ## Fix
 
 An event labelled `unknown` claims versions. Its transaction counts if another has read a version that it claims and no commit does, and it precedes nothing in real time.
+A transaction that reads its own write is no evidence for another that claims the same version; the simulator found that false alarm in a first draft.
 If two that count claim one version, the log does not say which made it, and `only_distinct_claims` fails. Leaving both out would pass a read that goes back behind that version.
 
 ## Test

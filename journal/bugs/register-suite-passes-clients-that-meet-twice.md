@@ -22,7 +22,7 @@ to another process, unless messages put each two dependent commits in their orde
 
 ## Test
 
-The fixtures `register-clients-meet-twice` and `txns-chain-of-clients`. `RegisterSimulator` and `IsolationSimulator` now also play runs without the server's log:
+The fixtures `register-clients-meet-twice`, `txns-chain-of-clients` and `txns-late-commit-between-clients`. `RegisterSimulator` and `IsolationSimulator` now also play runs without the server's log:
 whatever is broken in real time must fail without a `skew` too.
 
 ## Cost

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A multi-version database with optimistic transactions, whose commits may time out. The truth has
@@ -163,7 +162,7 @@ final class IsolationSimulator {
   /** Whether another transaction has read a version that no commit explains, and this one does. */
   private boolean isSeen(Attempt attempt) {
     return Lists.concat(committed, inDoubt).stream()
-        .flatMap(it -> it.equals(attempt) ? Stream.empty() : it.reads.stream())
+        .flatMap(it -> it.foreignReads().stream())
         .anyMatch(
             read ->
                 attempt.hasWritten(read)

@@ -81,7 +81,14 @@ final class RegisterSimulator {
     }
     boolean always = isBroken(Step::happenedBefore);
     List<Truth> truths = new ArrayList<>();
-    truths.add(Truth.of(always, "register_in_some_schedule"));
+    // Without a skew, the clients' logs alone rightly earn a warning.
+    if (logsServer || bug != StoreBug.NONE) {
+      truths.add(Truth.of(always, "register_in_some_schedule"));
+      truths.add(Truth.of(always, "register_keeps_*", "register_in_some_schedule"));
+    }
+    if (bug == StoreBug.READS_STALE) {
+      truths.add(Truth.of(false, "register_keeps_*"));
+    }
     truths.add(Truth.of(false, "register_log_*"));
     truths.add(Truth.of(false, "timed/register_clients_are_ordered"));
     if (!logsServer && replies.keySet().stream().anyMatch(this::isContended)) {
@@ -90,7 +97,7 @@ final class RegisterSimulator {
       truths.add(Truth.of(false, "register_clients_are_ordered"));
     }
     boolean thisTime = isBroken((one, other) -> one.time < other.time);
-    truths.add(Truth.of(thisTime, "timed/register_in_*"));
+    truths.add(Truth.of(thisTime, "timed/register_in_*", "timed/register_keeps_*"));
     if (thisTime || bug == StoreBug.NONE && logsServer) {
       truths.add(Truth.of(thisTime, "register_in_every_schedule"));
       if (!kinds.contains("cas") && logsServer) {
@@ -138,6 +145,7 @@ final class RegisterSimulator {
             return;
           }
           int value = serve(request);
+          served.label(request.kind.equals("get") ? "read" : "apply");
           served.send(
               client,
               fields("kind", "ok", "op", op, "value", value),

@@ -322,6 +322,24 @@ class SharedSuitesTest {
     assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
   }
 
+  @Test
+  void readingItsOwnWriteSaysNothingOfAnotherClaim(@TempDir Path run) throws IOException {
+    Files.writeString(
+        run.resolve("c1.jsonl"),
+        """
+        {"label":"begin","set":{"txn":1}}
+        {"label":"commit","set":{"wrote":{"y":1}}}
+        {"label":"begin","set":{"txn":2,"wrote":null}}
+        {"label":"unknown","set":{"read":{"y":0},"wrote":{"x":1}}}
+        {"label":"begin","set":{"txn":3,"read":null,"wrote":null}}
+        {"label":"unknown","set":{"read":{"x":1},"wrote":{"x":1}}}
+        """);
+
+    Ran checked = cutcheck("check", run, "--suite", SUITES.resolve("isolation.toml"));
+
+    assertThat(checked.exit()).as(checked.out()).isZero();
+  }
+
   /** The banks are told of the transaction, and then asked to prepare without any fields. */
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 1"})
