@@ -31,3 +31,4 @@ The first recording of 3.1's gate had an exit code of 3 for a batch without fail
 ## What it costs
 
 One stop of all nodes. An older keeper that is left running can win `/leader` at an election, and gives it up after 10 s.
+An older node takes some 8 s to refuse an upload, since it takes the refusal of its own calls for a passing fault. Its `/readyz` says why.

@@ -40,6 +40,10 @@ def is_found(was: Any, now: Any) -> bool:
     return (was["status"], now["status"]) == (404, 200)
 
 
+def lacks_pull_requests(was: Any, now: Any) -> bool:
+    return bool(now == [night for night in was if not re.match("pull|with-", night["batch"])])
+
+
 def gains_the_expired_run(was: Any, now: Any) -> bool:
     return [(it["key"], it["count"]) for it in now] == [(EXPIRED, 1)] + [(it["key"], it["count"]) for it in was]
 
@@ -52,6 +56,7 @@ TUESDAY = r"/tuesday/checks/nightly.*/digest$"
 NIGHTLY_ISSUES = r"/suites/nightly.*/issues$"
 OTHER_ISSUES = r"/suites/other/issues$"
 GATED_WITHOUT_A_NIGHT = r"/batches/(pull/checks/gated|(with-[a-z]+|again)/checks/judged)/"
+JUDGED_ISSUES = r"/suites/judged/issues$"
 GATED_SINCE = r"/batches/again/checks/judged/"
 
 # The versions, the path, the place in the answer and the change, of each difference that is meant.
@@ -75,7 +80,16 @@ MEANT: list[tuple[str, str, str, Change]] = [
     (FROM_3_0, GATED_SINCE, r"/issues/0/state$", becomes("new")),
     (FROM_3_0, GATED_SINCE, r"/issues/0/(symptoms/0/)?first_seen$", becomes("again")),
     (FROM_3_0, GATED_SINCE, r"/issues/0/nights$", lambda was, now: now == was[-1:]),
-    (FROM_3_0, f"{GATED_SINCE}|/suites/judged/issues$", r"/issues/0/alarming$", becomes(True)),
+    (FROM_3_0, f"{GATED_SINCE}|{JUDGED_ISSUES}", r"/issues/0/alarming$", becomes(True)),
+    # In the list of issues, pull requests count only for an issue that no other batch has.
+    (FROM_3_0, r"/suites/gated/issues$", r"/issues/1/last_seen$", becomes("second")),
+    (FROM_3_0, r"/suites/gated/issues$", r"/issues/1/symptoms/0/run$", becomes("second-0")),
+    (FROM_3_0, r"/suites/gated/issues$", r"/issues/1/nights$", lacks_pull_requests),
+    (FROM_3_0, JUDGED_ISSUES, r"/issues/[0-5]/nights$", lacks_pull_requests),
+    (FROM_3_0, JUDGED_ISSUES, r"/issues/0/state$", becomes("new")),
+    (FROM_3_0, JUDGED_ISSUES, r"/issues/0/(symptoms/0/)?first_seen$", becomes("again")),
+    (FROM_3_0, JUDGED_ISSUES, r"/issues/[15]/(symptoms/0/)?first_seen$", becomes("release-3")),
+    (FROM_3_0, JUDGED_ISSUES, r"/issues/2/symptoms$", lambda was, now: len(now) == 1 and was[0].items() <= now[0].items()),
     # These two batches share a run. A check that only the other has asked for no longer counts.
     (BEFORE_3_0, NOT_ASKED, r"/doubtful$|/notices/[01]/count$", grows_by(1)),
     (BEFORE_3_0, NOT_ASKED, r"/notices/[01]/runs$", gains("monday-1")),

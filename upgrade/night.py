@@ -1,4 +1,4 @@
-"""A client that uploads generated runs all through an upgrade, and afterwards holds the cluster to what it was told."""
+"""Clients that upload generated runs all through an upgrade, and afterwards hold the cluster to what they were told."""
 
 import io
 import itertools
@@ -49,22 +49,23 @@ class Night:
         for sample in self.samples:
             assert self.lab.call("PUT", f"/v1/suites/{sample.suite}", (sample.folder / "suite.toml").read_bytes())[0] in (200, 201)
         stop = threading.Event()
-        with ThreadPoolExecutor(1) as pool:
-            client = pool.submit(self.upload_until, stop)
+        with ThreadPoolExecutor(len(KEEPERS)) as pool:
+            clients = [pool.submit(self.upload_until, stop, node) for node in KEEPERS]
             try:
                 yield
             finally:
                 stop.set()
-        client.result()
+        for client in clients:
+            client.result()
 
-    def upload_until(self, stop: threading.Event) -> None:
-        """It waits for every third run's verdicts, so that others are open when a node stops."""
-        for number, sample in enumerate(itertools.cycle(self.samples)):
-            if stop.wait(0.2):
+    def upload_until(self, stop: threading.Event, node: int) -> None:
+        """One client a node, since a node may take seconds to refuse. Only the first waits for verdicts, so that others are open when a node stops."""
+        for number in itertools.count(node, len(KEEPERS)):
+            if stop.wait(0.2 * len(KEEPERS)):
                 return
-            run, node = f"night-{number}", KEEPERS[number % len(KEEPERS)]
+            run, sample = f"night-{number}", self.samples[number % SEEDS]
             if self.lab.send("PUT", f"/v1/runs/{run}?suite={sample.suite}&batch=night", sample.tar, node)[0] == 201:
-                self.acknowledged[run] = sample, {} if number % 3 else final_verdicts(*self.lab.send("GET", sample.report_path(run), node=node))
+                self.acknowledged[run] = sample, {} if node else final_verdicts(*self.lab.send("GET", sample.report_path(run), node=node))
 
     def await_more_runs(self) -> None:
         enough = len(self.acknowledged) + RUNS_A_VERSION
