@@ -6,30 +6,13 @@ import java.util.OptionalInt;
 import org.apache.commons.statistics.distribution.HypergeometricDistribution;
 
 /**
- * All of the gate's statistics: Fisher's exact test, at a level that is divided among the tests.
- *
- * <p>Let runs be independent, the code unchanged, and <i>n</i> fingerprints be open, muted or
- * merged. The test errs with at most its level, whatever the true rate is. A gate tests each
- * fingerprint, and three kinds of disjoint groups of at least two: at most 2.5<i>n</i> rates. Each
- * allowance has two counts, so all of them err with at most 5<i>n</i> / 1000<i>n</i>. That a bug's
- * first night was picked for having it only raises its allowance. An absence only gets less likely
- * as it lasts, so a bug is closed at some gate only if its absence is unlikely at that very gate:
- * one test for each, however many nights have looked, and <i>n</i> / 200<i>n</i> for all. Together
- * that is 1 in 100.
+ * All of the gate's statistics: Fisher's exact test.
  *
  * @param level how seldom chance must bring something about
  */
 record Chance(double level) {
   /** Small counts can have just the chance in question, and rounding must not decide then. */
   private static final double ROUNDING = 1e-9;
-
-  static Chance ofRates(int fingerprints) {
-    return new Chance(1 / (1000.0 * Math.max(1, fingerprints)));
-  }
-
-  static Chance ofAbsences(int fingerprints) {
-    return new Chance(1 / (200.0 * Math.max(1, fingerprints)));
-  }
 
   /** Whether it fails over twice as often, or passes under half as often, and not by chance. */
   boolean exceeds(Rate rate, Rate allowance) {

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * The gate's rule. A failure is <i>news</i> unless its bug is open on the line and within its
  * allowance, and <i>alarming</i> if it is news that no mute or merge excuses either. How failures
- * are grouped into issues has no part in that. {@link Chance} counts the tests that are made here.
+ * are grouped into issues has no part in that. {@link ErrorBudget} counts the tests that are made
+ * here.
  */
 final class Decision {
   /** Why the line does not excuse a failure. */
@@ -36,7 +37,7 @@ final class Decision {
   private final BatchFailures tonight;
   private final LineBugs line;
   private final LineMutes mutes;
-  private final Chance chance;
+  private final ErrorBudget budget;
   private final Map<Bug, News> news = new HashMap<>();
   private final Set<Bug> muted = new HashSet<>();
   private final Set<Bug> beyondMute = new HashSet<>();
@@ -49,10 +50,7 @@ final class Decision {
     this.tonight = tonight;
     this.line = line;
     this.mutes = mutes;
-    var tested = new HashSet<String>();
-    Stream.concat(line.open(), mutes.bugs()).forEach(it -> tested.add(idOf(it)));
-    merges.forEach(tested::addAll);
-    chance = Chance.ofRates(tested.size());
+    budget = ErrorBudget.among(Stream.concat(line.open(), mutes.bugs()));
     tonight.runs().fingerprints().stream()
         .map(tonight::bugOf)
         .collect(Collectors.groupingBy(Bug::question))
@@ -117,7 +115,7 @@ final class Decision {
   }
 
   private void holdToAnyCause(List<Bug> failing, AllowedRates allowance) {
-    boolean isBeyond = exceeds(failing, _ -> allowance);
+    boolean isBeyond = budget.ofRate(failing.getFirst()).exceeds(tonight.rate(failing), allowance);
     failing.stream().filter(mutes::coversAnyCause).forEach((isBeyond ? beyondMute : muted)::add);
   }
 
@@ -142,6 +140,7 @@ final class Decision {
   }
 
   private boolean exceeds(List<Bug> bugs, Function<List<Bug>, AllowedRates> allowance) {
+    Chance chance = bugs.size() == 1 ? budget.ofRate(bugs.getFirst()) : budget.ofJointRate();
     return chance.exceeds(tonight.rate(bugs), allowance.apply(bugs));
   }
 
@@ -211,7 +210,7 @@ final class Decision {
     int runs = tonight.rate(List.of(bug)).runs();
     OptionalInt least =
         allowances(bug).stream()
-            .mapToInt(it -> chance.leastExceeding(runs, it).orElse(runs + 1))
+            .mapToInt(it -> budget.ofRate(bug).leastExceeding(runs, it).orElse(runs + 1))
             .max()
             .stream()
             .filter(it -> it <= runs)

@@ -97,10 +97,12 @@ final class LineBugs {
   /** The open bugs whose absence chance can't explain, once this night has followed. */
   List<Bug> closedBy(Night next) {
     var night = new NightRates(next);
-    var chance = Chance.ofAbsences((int) open().map(LineBugs::fingerprint).distinct().count());
+    var budget = ErrorBudget.among(open());
     return open()
         .filter(night::wouldShow)
-        .filter(bug -> chance.rulesOutAbsence(record(bug).counted(night.rate(bug), true)))
+        .filter(
+            bug ->
+                budget.ofAbsence(bug).rulesOutAbsence(record(bug).counted(night.rate(bug), true)))
         .toList();
   }
 

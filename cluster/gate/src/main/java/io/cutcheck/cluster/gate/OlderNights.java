@@ -14,6 +14,8 @@ final class OlderNights {
   /** At this chance those releases took an absence for a fix. */
   private static final double CHANCE_OF_ABSENCE = 0.01;
 
+  private static final Chance SURGE = new Chance(0.001);
+
   private OlderNights() {}
 
   /** 3.0 also reported what only a mute had excused, and the variants and surges that it missed. */
@@ -28,7 +30,7 @@ final class OlderNights {
 
   private static boolean wasOld(Bug bug, NightRates night, LineBugs before) {
     return before.state(bug) == BugRecord.State.OPEN
-        && !Chance.ofRates(1).exceeds(night.rate(bug), before.allowance(List.of(bug)));
+        && !SURGE.exceeds(night.rate(bug), before.allowance(List.of(bug)));
   }
 
   /**

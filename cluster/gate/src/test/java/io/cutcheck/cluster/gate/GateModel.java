@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -148,7 +149,8 @@ record GateModel(
           ModelRate all = ModelRate.sum(since.stream().map(it -> it.rate(Set.of(print))).toList());
           return now.measures(print)
               && new ModelRate(all.failed() - 1, all.runs() - absent - 1)
-                  .isUnlikelyBeside(new ModelRate(0, absent), 1 / (200.0 * open.size()));
+                  .isUnlikelyBeside(
+                      new ModelRate(0, absent), 1 / (200.0 * tests(open, Set.of(print))));
         });
   }
 
@@ -156,12 +158,13 @@ record GateModel(
     Set<Fingerprint> open = open();
     var tested = new HashSet<>(open);
     tested.addAll(mutes.keySet());
-    merges.forEach(tested::addAll);
-    double chance = 1 / (1000.0 * Math.max(1, tested.size()));
+    ToDoubleFunction<Set<Fingerprint>> chance = some -> 1 / (1000.0 * tests(tested, some));
     Predicate<Set<Fingerprint>> beyondLine =
-        some -> allowance(some).anyMatch(it -> now.rate(some).exceeds(it, chance));
+        some ->
+            allowance(some).anyMatch(it -> now.rate(some).exceeds(it, chance.applyAsDouble(some)));
     Predicate<Set<Fingerprint>> beyondMute =
-        some -> ofMutes(some).anyMatch(it -> now.rate(some).exceeds(it, chance));
+        some ->
+            ofMutes(some).anyMatch(it -> now.rate(some).exceeds(it, chance.applyAsDouble(some)));
 
     Set<Fingerprint> all = now.failing.keySet();
     Set<Fingerprint> news = where(all, it -> !open.contains(it) || beyondLine.test(Set.of(it)));
@@ -179,7 +182,8 @@ record GateModel(
         both.addAll(others);
         if (!reported.isEmpty()
             && allowance(reported).anyMatch(it -> it.runs() > 0)
-            && allowance(reported).noneMatch(it -> now.rate(both).exceeds(it, chance))) {
+            && allowance(reported)
+                .noneMatch(it -> now.rate(both).exceeds(it, chance.applyAsDouble(both)))) {
           excused.addAll(others);
         }
       }
@@ -198,6 +202,13 @@ record GateModel(
         Set.of(),
         closedBy(now),
         new HashSet<>());
+  }
+
+  /** The <i>n</i> of the rule. */
+  private static long tests(Set<Fingerprint> all, Set<Fingerprint> some) {
+    String question = some.iterator().next().question();
+    return all.stream().map(Fingerprint::question).distinct().count()
+        * (some.size() > 1 ? 2 : where(all, it -> it.question().equals(question)).size());
   }
 
   private static Set<Fingerprint> blamed(

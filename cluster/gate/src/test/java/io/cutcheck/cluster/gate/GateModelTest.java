@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.gate.GateModel.Sent;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -111,30 +112,27 @@ class GateModelTest {
     }
   }
 
-  /** The second history has, besides, a bug in each question, another line, and pull requests. */
+  /** The second history has, besides, another line and pull requests. */
   @Test
-  void anotherBugAnotherLineOrAPullRequestExcusesNothing() throws Exception {
+  void anotherLineOrAPullRequestChangesNothing() throws Exception {
     for (long seed : seeds()) {
       var dice = new Random(seed);
       var main = new Branch(dice);
       var other = new Branch(dice);
       var alone = new SeededHistory();
       var among = new SeededHistory();
-      Fingerprint bug = PRINTS.getFirst();
+      var reported = new HashSet<Fingerprint>();
       for (int step = 0; step < 15; step++) {
-        Sent all = main.next();
-        var its = new HashMap<>(all.failing());
-        its.keySet().retainAll(List.of(bug));
+        Sent batch = main.next();
+        String where = "seed %d, step %d: %s".formatted(seed, step, batch);
         among.gate("other" + step, other.next(), dice.nextBoolean() ? PULL : RELEASE);
-        among.gate("b" + step, all, MAIN);
-        int exit =
-            alone
-                .gate("b" + step, new Sent(all.runs(), all.whole(), all.asked(), its), MAIN)
-                .real();
-        boolean isTold = its.containsKey(bug) && !among.excuses("b" + step, bug);
-        assertThat(isTold || exit != 1).as("seed %d, step %d: %s", seed, step, all).isTrue();
-        if (isTold && exit != 1) {
-          break; // It was reported sooner, with the others, and need not be reported again.
+        assertThat(among.gate("b" + step, batch, MAIN).real())
+            .as(where)
+            .isEqualTo(alone.gate("b" + step, batch, MAIN).real());
+        for (Fingerprint print : batch.failing().keySet()) {
+          assertThat(among.excuses("b" + step, print))
+              .as(where)
+              .isEqualTo(!reported.add(print) && alone.excuses("b" + step, print));
         }
       }
     }
