@@ -43,6 +43,10 @@ public record Judgement(
       this.remark = remark;
     }
 
+    String remark() {
+      return remark;
+    }
+
     @JsonValue
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -67,10 +71,10 @@ public record Judgement(
   @JsonProperty(access = JsonProperty.Access.READ_ONLY)
   public String remark() {
     if (!noNights || source == Source.EXPLORATORY) {
-      return source.remark;
+      return source.remark();
     }
     return "That line has no earlier night of this suite, so no failure is old%s %s"
-        .formatted(base == null ? "." : ". Is its name right?", source.remark)
+        .formatted(base == null ? "." : ". Is its name right?", source.remark())
         .strip();
   }
 }
