@@ -194,6 +194,20 @@ class ReceiptsTest {
     }
   }
 
+  @Test
+  void aNodeThatIsItsOwnOnlyKeeperServesBeforeItHasAnyReceiptToGive() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      cutPower(cluster, 0);
+      cluster.node(0).wipeDisk();
+      start(cluster, 0);
+      Api api = cluster.api(0);
+
+      showing(api, new Receipt(1, 1, 1).toString(), "/v1/runs").is(200);
+      assertThat(api.get("/v1/cluster/position").is(200).json().path("position").asLong()).isZero();
+      showing(api, receiptOfAWrite(api, "s").toString(), "/v1/suites/s").is(200);
+    }
+  }
+
   private static void assertRefused(Ran ran) {
     assertThat(ran.exit()).as(ran.err()).isEqualTo(4);
     assertThat(ran.err()).contains(LACKS);

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Gives each write a {@link Receipt}, and refuses a call that shows one which the catalog lacks.
  * What a node has heard stops a cluster that lacks it. A client's word is only looked up.
  *
- * @param newest the receipt for the newest position that this node has heard of
+ * @param newest the receipt for the newest position that this node has heard of. A node that is its
+ *     own only keeper has none before its first write
  */
 public record ReceiptFilter(
     Catalog catalog, Supplier<Optional<Receipt>> newest, MeterRegistry metrics)
@@ -28,7 +29,10 @@ public record ReceiptFilter(
   @Override
   public void handle(Routes.Route route, HttpCall call, Routes.Handler next)
       throws IOException, InterruptedException {
-    call.header(ApiHeaders.CLUSTER, now().clusterId());
+    if (newest.get().isEmpty()) {
+      catalog.barrier();
+    }
+    newest.get().ifPresent(now -> call.header(ApiHeaders.CLUSTER, now.clusterId()));
     for (Receipt shown : shownBy(call)) {
       if (isMissing(shown)) {
         throw refusal(new ReceiptAlarm(shown, call.caller().name()));
@@ -52,11 +56,7 @@ public record ReceiptFilter(
   /** Another node may have carried the write out, so this one must first hear of it. */
   private void sign(HttpCall call) throws Unavailable {
     catalog.barrier();
-    call.header(ApiHeaders.RECEIPT, now().toString());
-  }
-
-  private Receipt now() throws Unavailable {
-    return newest.get().orElseThrow(() -> new Unavailable("this node has heard of no catalog"));
+    newest.get().ifPresent(now -> call.header(ApiHeaders.RECEIPT, now.toString()));
   }
 
   private static List<Receipt> shownBy(HttpCall call) {
@@ -76,13 +76,14 @@ public record ReceiptFilter(
   }
 
   private boolean isMissing(Receipt shown) throws Unavailable {
-    if (shown.cluster() != now().cluster()) {
+    if (!(newest.get().orElse(null) instanceof Receipt heard)
+        || shown.cluster() != heard.cluster()) {
       return false;
     }
-    if (shown.position() > now().position()) {
+    if (shown.position() > heard.position()) {
       catalog.barrier(); // This node may only lag.
     }
-    Receipt reached = now();
+    Receipt reached = newest.get().orElse(heard);
     return !reached.covers(shown)
         && catalog.readRecent(new ReceiptAlarm.IsMissing(shown, reached.position()));
   }
