@@ -67,6 +67,9 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |
 | | [calls-on-the-log](calls-on-the-log.md) | a call is one command or one query; dating calls back; lost logs |
+| | [plain-writes](plain-writes.md) | a write that states no position may only add |
+| | [receipts](receipts.md) | clients as witnesses of a cluster that has gone back |
+| | [older-clients](older-clients.md) | telling older releases' clients from users' programs, and older nodes from gateways |
 | | [catalog-log](catalog-log.md) | the leader, the keepers' rows, and how a catalog that has gone back is noticed |
 | | [declared layout](declared-layout.md) | counting copies against the declared machines and zones, and how a node knows its machine |
 | | [archive](archive.md) | the durable copy of the catalog's blocks, on three disks or in a bucket |

@@ -270,3 +270,13 @@ Nobody else has checked these yet.
 | `ReproductionTest.aMuteShowsItsAuthor`, one case of `NamedTokensTest`, two of `TwoUsersBrowserTest` | a mute, and a suite that is asked after the gate, don't change a standing | they repeat the gate after a mute, and gate after that suite is asked |
 | the audit's "a later check of a batch counts in it" | a recheck is no part of a standing | it requires 0 after the recheck, and 1 once that suite is gated |
 | four cases of `GateBrowserTest` | a batch that had changed, or whose issue was merged, was judged afresh, a question from the page had an exit code, and a rejected run was also missing | they expect the new words, and gate such a batch again |
+
+## Plain writes and receipts
+
+| was | why it can't be set up | now |
+| --- | --- | --- |
+| `ArrivalClockTest`, and the halves of `GuessedPositionsTest` with a guessed position | no call is dated back | `OvertakenCallsTest` has the other halves |
+| `LateCallsTest.aCallWhoseClientIsCutOffUndoesNothing`, with plain calls | a plain call that only adds may now land late | the same with the header, for every route; and `aPlainCallWhoseClientIsCutOffRemovesAndReplacesNothing` and `norDoesOneThatIsHeldBackOnItsWay` without |
+| `plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections`, `soIsEachKindOfWriteAtItsFirstAttempt`, `LateCallsRuleTest.aPlainDeletionOfABatchIsRepeatedFreely…` | such calls now get 428 | `aPlainCallGets428IfAndOnlyIfItRemovesOrReplaces` |
+| the audit's rule "only what is back gets 428" | a first removal gets it too | "only what removes or replaces gets 428". The racing clients state the position of each write but a `DELETE`, whose first attempt stays plain |
+| `RetryingSenderTest.anEmptyPatternIsSentOnlyIfNoSizeIsDeclared` | it stood for nodes of 3.0 | `upgrade/test_older_clients.py` |

@@ -23,3 +23,7 @@ With `--runs` the client does not make that call: the batch is short anyway. Wit
 ## Cost
 
 None.
+
+## Fixed in 4.0
+
+A client of 4.0 [refuses an older node](../older-clients.md) before it writes anything (`upgrade/test_older_clients.py`). So it always tells a batch of an empty pattern, and the exception for `--runs` and its test are gone.

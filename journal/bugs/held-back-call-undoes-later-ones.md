@@ -43,3 +43,8 @@ A first request on a connection that was opened 2 s before the run was stored go
 
 The tests' client `Api.send` now repeats a "could undo" once, with the header. That was **less strict**: no test with real nodes would have noticed if plain calls were refused as a rule, for instance on each reused connection.
 The repetition [has gone since](../strict-tests.md). A node that has stood still refuses rightly, and any other must serve them. `LateCallsTest.plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections` demands that of pins, and `soIsEachKindOfWriteAtItsFirstAttempt` of thirteen calls in a row, since a reviewer found the first too weak. Neither notices a rare refusal. `ArrivalClockTest` says when a call is dated back.
+
+## Fixed in 4.0
+
+[A plain write may only add](../plain-writes.md): any that would remove or replace what a client has set gets 428. `ArrivalClock` and the record of earlier removals are gone.
+The tests are `LateCallsTest.norDoesOneThatIsHeldBackOnItsWay` and `aPlainCallGets428IfAndOnlyIfItRemovesOrReplaces`. It costs a script that deletes with `curl` a header.

@@ -25,3 +25,8 @@ What stays: a plain call that is held back and never repeated is the only such c
 ## Cost
 
 A script that deletes one name again and again with plain calls must send the header from the second time on. Until all nodes are upgraded it gets 503 in place of 428.
+
+## Fixed in 4.0
+
+[A plain write may only add](../plain-writes.md): any that would remove or replace what a client has set gets 428. `ArrivalClock` and the record of earlier removals are gone.
+The tests are `LateCallsTest.norDoesOneThatIsHeldBackOnItsWay` and `aPlainCallGets428IfAndOnlyIfItRemovesOrReplaces`. It costs a script that deletes with `curl` a header.

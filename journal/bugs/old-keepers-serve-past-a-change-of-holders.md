@@ -29,3 +29,8 @@ Waiting for a while does not help, since the other nodes may stay down for longe
 ## Cost
 
 One small file for each node in `/dev/shm`, written every 5 s. A cluster that is put back as a whole on running machines needs `rebuild --force`.
+
+## Fixed in 4.0
+
+Clients carry [receipts](../receipts.md), so one that had a lost call acknowledged gets 412, and `cutcheck` exits with 4. With no receipt the case is part of the fault model in `docs/promises.md`.
+`ReceiptsTest` has it in place of the open bug's script. It costs each write one more barrier.

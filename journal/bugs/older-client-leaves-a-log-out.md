@@ -25,3 +25,7 @@ A node could tell such a client, which sends `qualify` and no `origin`, but only
 ## Cost
 
 None.
+
+## Fixed in 4.0
+
+The nodes [refuse the uploads and gates of older clients](../older-clients.md), which `upgrade/test_older_clients.py` shows with each release's own program. The client of 1.0 can't be told from a user's Java program, and is still served.

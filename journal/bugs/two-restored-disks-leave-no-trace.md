@@ -37,3 +37,8 @@ Inode numbers and waiting [don't help](old-keepers-serve-past-a-change-of-holder
 ## Cost
 
 None.
+
+## Fixed in 4.0
+
+Clients carry [receipts](../receipts.md), so one that had a lost call acknowledged gets 412, and `cutcheck` exits with 4. With no receipt the case is part of the fault model in `docs/promises.md`.
+`ReceiptsTest` has it in place of the open bug's script. It costs each write one more barrier.
