@@ -24,7 +24,6 @@ None is open.
 - `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so.
 - A killed `highest` seems to redo its finished searches. A run's second expiry may cancel its open job.
 - Draining a node that is never ready may hang.
-- Other files of a run are now read whole: 100 MiB of JSON with an inner `set` take 30 s. Zeros that unpack to 2 GiB reject their run.
 - A node that the bucket begins to refuse raises the alert, but stays ready. A call with many runs that has too many entries gets 413 without asking larger nodes.
 - After a holder with two damaged snapshots had restarted, `under_replicated` was once still 1 after 40 s.
 - After a restore, an expired run that is sent in another tar may get a rejection that nothing mends. A running node's promised retention may be stale.

@@ -43,3 +43,6 @@ A night's wording of a question is `inf` for both, as it was stored.
 ## What it costs
 
 An empty file named like an archive is text, and no longer rejects a run. Neither does an archive in base64. A manifest catches both.
+
+Without a manifest the other files are read whole. A check of a tiny run beside 500 MB of JSON output took 18.3, 19.2 and 19.3 s in 3.1, on four cores of a busy machine. The rule's pattern alone took 10.7, 11.2 and 12.1 s,
+timed alternately with that. With a plain search for the keys before it, it took 6.7, 7.2 and 7.8 s. That is far from the disk's speed, and left so: a manifest or `--ignore` makes it nothing.

@@ -25,6 +25,10 @@ public final class OtherFiles {
   private static final Pattern KEY =
       Pattern.compile("\"(init|set|send|recv)\\\\{0,15}\"(?:[\\s\"]|\\e\\[[\\d;]{0,12}m){0,64}+:");
 
+  /** Searching for these spares most text the pattern, which is several times slower. */
+  private static final List<String> KEY_ENDS =
+      List.of("init\"", "init\\", "set\"", "set\\", "send\"", "send\\", "recv\"", "recv\\");
+
   private static final int LONGEST_KEY_CHARS = 1024;
   private static final int CHUNK_CHARS = 1 << 14;
   private static final String NO_TEXT = "\0";
@@ -82,7 +86,7 @@ public final class OtherFiles {
           return Optional.of(NO_TEXT);
         }
         Matcher found = KEY.matcher(window);
-        if (key == null && found.find()) {
+        if (key == null && KEY_ENDS.stream().anyMatch(window::contains) && found.find()) {
           key = '"' + found.group(1) + "\":";
         }
       }
