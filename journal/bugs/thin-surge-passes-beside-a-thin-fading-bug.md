@@ -14,6 +14,8 @@ No fingerprint surges by itself, and their sum falls.
 
 ## Fix
 
+This was the fix of 3.1. [The present rule](../open-and-closed-bugs.md#dividing-the-level) has given it up for a bound on false alarms.
+
 `ThinSurge` counts the fingerprints that have risen, and takes nothing off for those that fell. They escalate if there are more of them than chance gives among so many. Lines, mutes and `--since` all use it.
 
 Judging every subset by its sum would fail nearly every night of a question with hundreds of fingerprints. Choosing the subset by tonight's counts would let more failures turn a failure into a pass. I built neither.

@@ -37,7 +37,10 @@ class MonthsOfNightsTest {
     assertThat(tally.newWays).isEqualTo(tally.expectedNewWays);
   }
 
-  /** What nobody has resolved is closed only once its absence is plain. */
+  /**
+   * What nobody has resolved is closed only once its absence is plain. The shares are no promise,
+   * and only keep that from getting worse.
+   */
   @ParameterizedTest
   @CsvSource({"30, false", "60, false", "300, false", "60, true"})
   void aTeamThatResolvesNothingMissesOnlyReturns(int runs, boolean isHard) {
