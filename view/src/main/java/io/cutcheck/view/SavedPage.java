@@ -194,11 +194,6 @@ public final class SavedPage {
             : Stream.of("short"))
         .filter(judged::has)
         .forEach(field -> digest.set(field, judged.get(field)));
-    if (judged.has("failed")) {
-      ObjectNode whole = answers.putObject("whole");
-      Stream.of("runs", "failed", "doubtful", "running")
-          .forEach(field -> whole.set(field, judged.get(field)));
-    }
     for (JsonNode ofTheBatch : judged.path("queries")) {
       digest
           .path("queries")
@@ -208,6 +203,11 @@ public final class SavedPage {
     }
     answers.set("digest", digest);
     answers.put("exit", exit);
+    if (judged.has("failed")) {
+      ObjectNode whole = answers.putObject("whole");
+      Stream.of("runs", "failed", "doubtful", "running")
+          .forEach(field -> whole.set(field, judged.get(field)));
+    }
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {
       if (room > MOST_BYTES / 2 && save("report/" + kept.report().run(), kept.report().toJson())) {
