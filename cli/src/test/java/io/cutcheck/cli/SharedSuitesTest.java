@@ -457,12 +457,16 @@ class SharedSuitesTest {
 
   @Test
   void thousandsOfLateGrantsAreDecided(@TempDir Path run) throws IOException {
-    String handovers =
+    var log = new StringBuilder(EXCLUSIVE + "{\"set\":{\"holder\":{\"x\":\"t0\"}}}\n");
+    String handover =
         """
-        {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {} {} {} {} {} {} {} {}
-        {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}} {"set":{"waits":null}} {} {} {} {} {} {} {} {}
+        {"set":{"waits":{"t#":"x"}}} {"set":{"waits":{"t#":null}}} %s{"set":{"holder":{"x":"t#"}}}
         """;
-    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, EXCLUSIVE + handovers.repeat(1500), run);
+    for (int count = 1; count < 3000; count++) {
+      String gap = "{\"set\":{\"count\":%d}} ".formatted(count).repeat(8);
+      log.append(handover.replace("#", String.valueOf(count % 5)).formatted(gap));
+    }
+    theDeadlockSuitesPassOnlyWhatTheyCanSee(0, log.toString(), run);
   }
 
   @Test
