@@ -95,11 +95,12 @@ def a_line_of_nights(bench: Bench) -> Cases:
         yield exits("neither that nor a deletion changes what is old", 0, ci.gate("night-4", FAILING, "--line", "main"))
         yield exits("a clean night", 0, ci.gate("night-5", PASSING * 4, "--line", "main"))
         yield exits("a failure that is back", 1, ci.gate("night-6", FAILING * 4, "--line", "main"))
+        yield exits("a pull request of a declared size", 0, ci.gate("pr-7", PASSING, "--base", "main", "--runs", 10))
         always = bench.file("[always]\nquery = 'possibly true'\n", ".toml")
-        ci.call("recheck", "pr-2", "--suite", always, "--wait")
-        yield exits("a later check of a batch is no part of its standing", 0, ci.gate_again("pr-2"))
-        ci.call("submit", "--batch", "pr-2", "--suite", always, "--wait", "--fail-on-new")
-        yield exits("once it is gated, it counts in that batch", 1, ci.gate_again("pr-2"))
+        ci.call("recheck", "pr-7", "--suite", always, "--wait")
+        yield exits("a later check of a batch is no part of its standing", 0, ci.gate_again("pr-7"))
+        ci.call("submit", "--batch", "pr-7", "--suite", always, "--wait", "--fail-on-new")
+        yield exits("once it is gated, it counts in that batch", 1, ci.gate_again("pr-7"))
         yield exits("but not in one that shares its runs", 0, ci.gate_again("pr-6"))
 
 

@@ -268,7 +268,7 @@ Nobody else has checked these yet.
 | `BatchEndsTest`'s gate of a reader | a reader's gate reaches no command | its case is a gate that records no answer |
 | `BatchGateTest.andThoseOfAKnownFailure` | its warning was of a string that another run has | the same steps, with a filter that selects nothing |
 | `ReproductionTest.aMuteShowsItsAuthor`, one case of `NamedTokensTest`, two of `TwoUsersBrowserTest` | a mute, and a suite that is asked after the gate, don't change a standing | they repeat the gate after a mute, and gate after that suite is asked |
-| the audit's "a later check of a batch counts in it" | a recheck is no part of a standing | it requires 0 after the recheck, and 1 once that suite is gated |
+| the audit's "a later check of a batch counts in it" | a recheck is no part of a standing | it requires 0 after the recheck, and 1 once that suite is gated. Its batch declares its size, since a repeated gate would find it short of the line's later nights |
 | four cases of `GateBrowserTest` | a batch that had changed, or whose issue was merged, was judged afresh, a question from the page had an exit code, and a rejected run was also missing | they expect the new words, and gate such a batch again |
 
 ## Plain writes and receipts
