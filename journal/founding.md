@@ -41,5 +41,9 @@ After a mistaken `init`, the first cluster's nodes no longer stop the second. Th
 Keepers no longer follow a blank leader, so they heard of the new cluster half a second after its first blocks. A crash in between left holders that looked like restored copies, and no leader could start.
 Seed 0 of `LogHistoriesTest` found it. A leader now writes no third block before all holders but one have heard of the cluster.
 
+`late-name-displaces-running-cluster` showed again. It starts two clusters on one empty prefix, and holds back the first put of one. That used to be no claim, since nothing was founded before a write.
+With `init` it is the mark of the first generation, and on a store that ignores conditions it replaced the owner's, which then refused every write. A leader whose own last block is in the bucket now puts its mark back.
+The other cluster stops at the owner's block 1. The model in `trials/archive` lacks this step.
+
 A holder's late refusal of a block outlasted the rebuild that it had caused, and stopped the rebuilt cluster once more, though that disk had been emptied. Other timing in
 `RebuildTest.aNodeThatKnowsOnlyEarlierRestoresUndoesNothing` showed it. The first block of a rebuild now drops it.

@@ -164,7 +164,7 @@ final class BucketWriter {
       gets.start(() -> log.bytes(own));
       gets.start(() -> log.bytes(later));
       gets.start(() -> log.bytes(pointer));
-      byte[] mark = gets.take().orElse(new byte[0]);
+      byte[] mark = undoLateClaim(gets.take().orElse(new byte[0]), block, generation);
       long cluster = block.id().cluster();
       if (mark.length < Long.BYTES || ByteBuffer.wrap(mark).getLong() != cluster) {
         throw new Unavailable(where(own) + " is missing or another cluster's; check --store");
@@ -178,6 +178,29 @@ final class BucketWriter {
         throw new Diverged(where(pointer) + " names a snapshot that " + block + " does not");
       }
     }
+  }
+
+  /**
+   * Two clusters that are founded at once both mark the first generation, and where the condition
+   * is ignored, the loser's put may come last. The bucket is the one's whose blocks it has.
+   *
+   * @return the mark that is there now
+   */
+  private byte[] undoLateClaim(byte[] mark, LogBlock block, Generation generation)
+      throws IOException {
+    long cluster = block.id().cluster();
+    byte[] own = markOf(cluster, generation);
+    if (generation.number() > 1
+        || block.isFirst()
+        || mark.length != own.length
+        || ByteBuffer.wrap(mark).getLong() == cluster
+        || log.block(1, block.position() - 1)
+            .filter(before -> before.id().equals(block.previous()))
+            .isEmpty()) {
+      return mark;
+    }
+    bucket.put(BucketKeys.generation(1), own);
+    return own;
   }
 
   /**

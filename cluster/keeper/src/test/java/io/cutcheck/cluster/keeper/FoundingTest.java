@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -95,6 +96,23 @@ class FoundingTest {
           log.start("n2");
           log.awaitWhole();
           assertThat(log.read("n2", new Ledger.All())).hasSize(1);
+        });
+  }
+
+  @Test
+  void anotherNewClustersClaimThatComesLateDoesNotTakeTheBucket() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 3, Home.BUCKET_THAT_IGNORES_CONDITIONS, Set.of());
+          log.found();
+          log.execute("n0", WRITE);
+          byte[] claim = ByteBuffer.allocate(2 * Long.BYTES).putLong(7).putLong(7).array();
+          assertThat(log.bucket.objects().put("generations/000001", claim)).isNotNull();
+
+          log.execute("n1", new Ledger.Append("b", 0));
+          assertThat(log.read("n2", new Ledger.All())).hasSize(2);
+          assertThat(log.bucket.objects().get("generations/000001")).isNotEqualTo(claim);
         });
   }
 
