@@ -17,6 +17,9 @@ The copy doubles the filters, and those may have a default again: 50 levels are 
 
 A bare `min` is `invalid` when it is fitted, and no syntax error, so that a stored suite opens. An earlier engine's final verdict on one is still proved, drawn and verified with the old meaning.
 
+**A wrong guess:** that `timed` is enough for the suites' premise. A skew orders only events that have a `ts`, so clients that logged none passed as ordered, which 3.1 had failed.
+`ts(…)` can't ask that, since it is `invalid` on a run without any. So `stamped(s)` is a fourth property of a state, in both opinions.
+
 ## The report
 
 A verdict carries those names of `unset` and `unseen` that its query mentions. All of them would have been a file's whole list in each verdict.

@@ -85,6 +85,7 @@ public record ValueHistory(
             switch (property) {
               case SEQ -> Integer.toString(state);
               case TS -> Long.toString(trace.timestamps().floorAt(process, state));
+              case STAMPED -> Boolean.toString(trace.timestamps().stampedAt(process, state) != 0);
               case LABEL ->
                   Reason.spell(trace, trace.labels().codeAt(process, state), ValueType.STRING);
             };

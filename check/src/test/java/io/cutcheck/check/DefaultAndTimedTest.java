@@ -21,6 +21,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code default=} of a {@code min} or {@code max}, and {@code timed}. */
+/** {@code default=} of a {@code min} or {@code max}, {@code timed} and {@code stamped}. */
 class DefaultAndTimedTest {
   private static final String DEADLINE =
       """
@@ -137,18 +138,45 @@ class DefaultAndTimedTest {
     assertThat(check(RUN, first("skew = 5\n" + captured)).status()).isEqualTo(Status.HELD);
   }
 
-  @Test
-  void randomQueriesAreDecidedAsByBruteForce() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          highest count(stamped(e) for e in events)                      | 2
+          highest sum(seq(e) for e in events if not stamped(e))          | 3
+          lowest count(stamped(p) for p in procs)                        | 0
+          highest max(seq(p) for p in procs if stamped(prev(p)))         | 2
+          """)
+  void onlyAnEventsOwnTimestampCounts(String query, long value) {
+    Trace run =
+        new RandomRun("run", Map.of("a.jsonl", "{\"ts\":0}\n{}\n{\"ts\":0.5}\n", "b.jsonl", "{}\n"))
+            .trace();
+    Verdict verdict = check(run, Question.adHoc(query));
+    assertThat(((Outcome.Measured) verdict.outcome()).value()).isEqualTo(value);
+    assertThat(verdict.warnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          default=0                     | default=(-1 if timed else 2)
+          \\bts(\\([a-z0-9]+\\))       | (3 if stamped$1 else 0)
+          \\b([pqs]2*)\\.[ab]\\b       | stamped($1)
+          """)
+  void randomQueriesAreDecidedAsByBruteForce(String pattern, String replacement) {
     Seeds.inParallel(
         LongStream.range(0, Integer.getInteger("runs", 200)),
         seed -> {
           var queries = new RandomHistoryQueries(seed);
           String text =
               Stream.generate(queries::next)
-                  .filter(it -> it.contains("default=0"))
+                  .filter(Pattern.compile(pattern).asPredicate())
                   .findFirst()
                   .orElseThrow()
-                  .replace("default=0", "default=(-1 if timed else 2)");
+                  .replaceAll(pattern, replacement);
           Question question = Question.adHoc(text).withSkew(queries.skew());
           Trace trace = RandomRuns.withHistory(seed).trace();
           Status status = check(trace, question).status();

@@ -145,6 +145,22 @@ class SharedSuitesTest {
     assertThat(cutcheck("check", run, suite, "--only=*_some_schedule", "--skew=10").exit()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"register, register-clients-meet-twice, c2", "isolation, txns-chain-of-clients, c3"})
+  void aSkewDoesNotVouchForAClientThatLogsNoTime(
+      String suite, String fixture, String client, @TempDir Path run) throws IOException {
+    try (var logs = Files.list(SUITES.resolve("fixtures").resolve(fixture))) {
+      for (Path log : logs.toList()) {
+        Files.copy(log, run.resolve(log.getFileName()));
+      }
+    }
+    String file = "--suite=" + SUITES.resolve(suite + ".toml");
+    assertThat(cutcheck("check", run, file, "--only=*_ordered", "--skew=10").exit()).isZero();
+    Path log = run.resolve(client + ".jsonl");
+    Files.writeString(log, Files.readString(log).replaceAll("\"ts\":[0-9]+,", ""));
+    assertThat(cutcheck("check", run, file, "--only=*_ordered", "--skew=10").exit()).isOne();
+  }
+
   @Test
   void oneOrderedPairDoesNotVouchForOtherClients(@TempDir Path run) throws IOException {
     String client =

@@ -24,6 +24,9 @@ final class AtomParser {
                   + " proc prev sender receiver")
               .split(" "));
 
+  /** A suite's own definitions and parameters hide it. */
+  static final String STAMPED = "stamped";
+
   private final TokenCursor tokens;
   private final OperatorParser operators;
   private final ReferenceParser references;
@@ -112,6 +115,11 @@ final class AtomParser {
     String name = function.text();
     if (DomainParser.DOMAINS.contains(name)) {
       throw function.error("this is a domain; it follows \"in\", as in any(p.x for p in procs)");
+    }
+    if (name.equals(STAMPED)) {
+      var flag = new Expr.StateProperty(stateArgument(name), Property.STAMPED, tokens.since(start));
+      var one = new Expr.IntegerLiteral(1, function.span());
+      return new Expr.Comparison(Relation.EQUAL, flag, one, flag.span());
     }
     if (!FUNCTIONS.contains(name)) {
       throw function.error(

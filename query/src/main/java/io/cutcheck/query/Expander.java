@@ -35,7 +35,7 @@ final class Expander {
 
   /** The built-in names that a suite's own definitions and parameters hide. */
   private static final List<String> HIDEABLE =
-      Lists.concat(TabularParser.NAMES, List.of(QueryMarks.TIMED));
+      Lists.concat(TabularParser.NAMES, List.of(QueryMarks.TIMED, AtomParser.STAMPED));
 
   /** Brackets and uses together. The parser has a lower limit for the brackets alone. */
   private static final int MOST_NESTING = 3 * Queries.MAX_DEPTH;

@@ -359,7 +359,9 @@ public sealed interface Expr
   enum Property {
     SEQ,
     LABEL,
-    TS
+    TS,
+    /** 1 if the state's event has a {@code ts} of its own, and else 0. */
+    STAMPED
   }
 
   enum Envelope {

@@ -352,6 +352,7 @@ final class ReferenceEvaluator {
   private Object property(Expr.Property property, State state) {
     return switch (property) {
       case SEQ -> (long) state.number;
+      case STAMPED -> trace.timestamps().stampedAt(state.process, state.number);
       case TS -> trace.timestamps().floorAt(state.process, state.number);
       case LABEL -> trace.strings().get(trace.labels().codeAt(state.process, state.number));
     };

@@ -85,6 +85,11 @@ public final class Timestamps {
     return event < events.count() && (own[event >>> 6] >>> event & 1) != 0;
   }
 
+  /** 1 if the event before this state has a {@code ts} of its own, and else 0. */
+  public long stampedAt(int process, int state) {
+    return state > 0 && has(events.event(process, state)) ? 1 : 0;
+  }
+
   /** The last {@code ts} of the process up to this state, rounded down, or 0. */
   public long floorAt(int process, int state) {
     return state < firstTimed[process] ? 0 : floors.get(events.event(process, state));

@@ -82,6 +82,7 @@ final class RunValues {
         switch (property) {
           case SEQ -> (_, state) -> state;
           case LABEL -> trace.labels()::codeAt;
+          case STAMPED -> trace.timestamps()::stampedAt;
           case TS -> trace.timestamps()::floorAt;
         });
   }

@@ -168,6 +168,7 @@ final class CutInterpreter {
   private Object property(Expr.Property property, CutDomains.ProcessState state) {
     return switch (property) {
       case SEQ -> (long) state.number();
+      case STAMPED -> trace.timestamps().stampedAt(state.process(), state.number());
       case TS -> trace.timestamps().floorAt(state.process(), state.number());
       case LABEL -> trace.strings().get(trace.labels().codeAt(state.process(), state.number()));
     };

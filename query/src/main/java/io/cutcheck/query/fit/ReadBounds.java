@@ -66,6 +66,10 @@ final class ReadBounds {
           state == OPEN
               ? columns.ofTimestamps(process)
               : ValueBounds.of(trace.timestamps().floorAt(process, state));
+      case STAMPED ->
+          state == OPEN
+              ? new ValueBounds(0, 1)
+              : ValueBounds.of(trace.timestamps().stampedAt(process, state));
       case LABEL ->
           state == OPEN
               ? new ValueBounds(0, Long.MAX_VALUE)

@@ -18,6 +18,7 @@ public record Column(Source source, String name, ValueTest test) {
     PRESENCE,
     SEQ,
     TS,
+    STAMPED,
     LABEL
   }
 

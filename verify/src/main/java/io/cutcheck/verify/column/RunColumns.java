@@ -46,7 +46,7 @@ public final class RunColumns {
     return switch (column.source()) {
       case VARIABLE -> states.of(run.variable(column.name()), meter);
       case SIZE -> states.ofSizes(run.map(column.name()), meter);
-      case SEQ, TS, LABEL -> states.ofEvents(meter);
+      case SEQ, TS, STAMPED, LABEL -> states.ofEvents(meter);
       case ENTRY, PRESENCE -> new MapTableBuilder(run, column).build(meter);
     };
   }

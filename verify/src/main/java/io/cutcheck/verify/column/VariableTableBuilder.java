@@ -97,7 +97,9 @@ final class VariableTableBuilder {
     int before = run.first(process) - 1;
     long value = 0;
     for (int state = 1, last = run.length(process); state <= last; state++) {
-      if (source != Column.Source.TS) {
+      if (source == Column.Source.STAMPED) {
+        value = run.hasTimestamp(before + state) ? 1 : 0;
+      } else if (source != Column.Source.TS) {
         value = source == Column.Source.SEQ ? state : run.label(before + state);
       } else if (run.hasTimestamp(before + state)) {
         value = run.timestampFloor(before + state);

@@ -180,6 +180,8 @@ record ExprCompiler(
     return switch (property) {
       case SEQ -> PackedState::number;
       case LABEL -> state -> number(state) == 0 ? 0 : run.label(PackedState.eventOf(state, run));
+      case STAMPED ->
+          state -> flag(number(state) > 0 && run.hasTimestamp(PackedState.eventOf(state, run)));
       case TS -> state -> run.timestampAt(process(state), number(state));
     };
   }

@@ -131,6 +131,7 @@ public sealed interface Scalar {
     LAST_SEQ,
     LABEL,
     TS,
+    STAMPED,
     /** The place of the state's event in a topological order, or -1. Only zones read this. */
     RANK,
     /** Likewise, the ticks of the timeline between which the event lies. */

@@ -27,7 +27,11 @@ import java.util.function.IntToLongFunction;
  */
 public final class ColumnStore {
   private static final Set<Scalar.StateAttribute> DENSE =
-      EnumSet.of(Scalar.StateAttribute.SEQ, Scalar.StateAttribute.LABEL, Scalar.StateAttribute.TS);
+      EnumSet.of(
+          Scalar.StateAttribute.SEQ,
+          Scalar.StateAttribute.LABEL,
+          Scalar.StateAttribute.TS,
+          Scalar.StateAttribute.STAMPED);
 
   private final RunIndexes indexes;
   private final Trace trace;
@@ -152,6 +156,7 @@ public final class ColumnStore {
       case LAST_SEQ -> perProcess(trace.events()::countOf);
       case SEQ -> everyState(read, (_, state) -> state);
       case LABEL -> everyState(read, trace.labels()::codeAt);
+      case STAMPED -> everyState(read, trace.timestamps()::stampedAt);
       case TS -> everyState(read, trace.timestamps()::floorAt);
       default -> throw new IllegalArgumentException("depends on the order: " + read);
     };

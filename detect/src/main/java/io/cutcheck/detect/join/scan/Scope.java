@@ -227,7 +227,7 @@ final class Scope {
       case RANK -> ofEvent(range, event -> context.ranks[event]);
       case FIRST_TICK -> ofEvent(range, context.order.timeline()::since);
       case LAST_TICK -> ofEvent(range, context.order.timeline()::until);
-      case NAME, VARIABLE, MAP_SIZE, LAST_SEQ -> column(read);
+      case NAME, VARIABLE, MAP_SIZE, LAST_SEQ, STAMPED -> column(read);
     };
   }
 
