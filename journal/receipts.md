@@ -39,3 +39,5 @@ A restored copy has its original's id, so a client that writes to both is refuse
 ## Cost
 
 An upload may be recorded by another node, so the node that answers passes one more barrier before it names its position.
+On three warm nodes that shared four busy cores, a barrier took 1.3 ms (`GET /v1/cluster/position` less `/healthz`), and a tiny upload by itself 12 to 13 ms with it: medians of three rounds of 500. A tar of many runs pays it once.
+Throughput was not compared with 3.1's. If that matters, a forwarded upload's answer could carry the position instead.
