@@ -39,3 +39,8 @@ A machine that changes both its boot id and its names looks just like a second o
 - A new leader does not know that earlier blocks were in one place. If it takes over just as a second place returns, it may answer before that holder has fetched them.
 - A zone whose disks all refuse a block is excused, as in 3.1, or nothing could be deleted to relieve it.
 - A machine is declared only once one of its nodes has joined. `cluster init` waits for most keepers, so start all machines first.
+
+## A side effect
+
+Fewer commands at the start gave the simulated histories other random numbers, and seed 4 of `RepairShareTest` then missed its bound of 88 s by under a second. Seeds 5 to 99 passed, and 13 others of the first 14 took 70 to 84 s.
+`RepairThrottle` looked at its debt four times a second, and on a node that is never idle that delay came on top of each yield. It now wakes when the debt is paid. The test is unchanged, and its margin is still thin.
