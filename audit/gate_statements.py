@@ -83,7 +83,7 @@ def a_line_of_nights(bench: Bench) -> Cases:
         yield exits("no line", 1, ci.gate("lineless", FAILING))
         yield exits("a batch keeps its line", 2, ci.gate("elsewhere", FAILING, "--line", "main"))
         yield exits("--since a batch that has it", 0, ci.gate("since-1", FAILING, "--since", "ungated"))
-        yield exits("a clean pull request", 0, ci.gate("pr-2", PASSING, "--base", "main"))
+        yield exits("a clean pull request", 0, ci.gate("pr-2", PASSING, "--base", "main", "--runs", 10))
         yield exits("--since one that lacks it, whatever the line has", 1, ci.gate("since-2", FAILING, "--base", "main", "--since", "pr-2"))
         yield exits("one run with another failure", 1, ci.gate("pr-3", [*FAILING[:9], "new"], "--base", "main"))
         yield exits("a reworded question", 1, ci.gate("pr-4", FAILING, "--base", "main", suite=SUITE.replace("any(p.old", "all(p.old")))

@@ -280,3 +280,9 @@ Nobody else has checked these yet.
 | `plainCallsThatUndoEachOtherAreServedAtOnceOnOldAndNewConnections`, `soIsEachKindOfWriteAtItsFirstAttempt`, `LateCallsRuleTest.aPlainDeletionOfABatchIsRepeatedFreely…` | such calls now get 428 | `aPlainCallGets428IfAndOnlyIfItRemovesOrReplaces` |
 | the audit's rule "only what is back gets 428" | a first removal gets it too | "only what removes or replaces gets 428". The racing clients state the position of each write but a `DELETE`, whose first attempt stays plain |
 | `RetryingSenderTest.anEmptyPatternIsSentOnlyIfNoSizeIsDeclared` | it stood for nodes of 3.0 | `upgrade/test_older_clients.py` |
+
+## Open and closed bugs
+
+| was | why it can't stand | now |
+| --- | --- | --- |
+| `rare-return-passes` | its counts are those of unchanged code too, so it still passes unless the fix is stated | `OpenAndClosedTest.oneRunWithAResolvedBugFailsUntilANightHasReportedIt` has the same counts, with `--resolve`. [Other changed tests](open-and-closed-bugs.md#tests-that-changed) |
