@@ -5,7 +5,7 @@ no bound followed from it, and a new user could not predict its answer from 2,80
 
 ## The design
 
-[docs/issues.md](../docs/issues.md#the-gates-rule) has the rule and the proof of its bound. `LineBugs` follows the stored facts, `Decision` is the rule, `Chance` is Fisher's test from Commons Statistics, and `ErrorBudget` divides the levels.
+[docs/issues.md](../docs/issues.md#the-gates-rule) has the rule and the proof of its bound. `LineBugs` follows the stored facts, `GateDecision` is the rule, `Chance` is Fisher's test from Commons Statistics, and `ErrorBudget` divides the levels.
 
 | choice | why, and what else was weighed |
 | --- | --- |

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * Sorts one suite's failures into issues, night by night, as Sentry does errors. Those that no
  * earlier night has are put in groups of {@linkplain CommonCause one cause}, and each group is a
  * new issue, unless it is a rare variant of an earlier one. A question's first failure is never a
- * variant. This only groups failures for people: {@link Decision} decides which are excused.
+ * variant. This only groups failures for people: {@link GateDecision} decides which are excused.
  */
 final class IssueSorter {
   /** In a large night a variant is also rare if it is under this share of its issue's runs. */

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.gate.BugRecord.State;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
-import io.cutcheck.cluster.gate.Decision.News;
+import io.cutcheck.cluster.gate.GateDecision.News;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** What the {@link Decision} says of a batch's failures, grouped into issues for people. */
+/** What the {@link GateDecision} says of a batch's failures, grouped into issues for people. */
 final class NightComparison {
   /** The one wording of every question in a list of issues. */
   static final String ANY_WORDING = "";
@@ -50,7 +50,7 @@ final class NightComparison {
   private final Set<Fingerprint> variants;
   private final Set<Fingerprint> unseen;
   private final String lineName;
-  private final Decision rule;
+  private final GateDecision rule;
   private final Map<String, IssueNights> issues = new LinkedHashMap<>();
 
   /**
@@ -66,7 +66,7 @@ final class NightComparison {
         (question, wording) -> wording.equals(ANY_WORDING) || tonight.asks(question, wording);
     var nights = new ArrayList<NightCounts>();
     line.nights().forEach(night -> nights.add(new NightCounts(night, counts)));
-    rule = new Decision(tonight, bugs, mutes, known.merges());
+    rule = new GateDecision(tonight, bugs, mutes, known.merges());
     nights.forEach(sorter::remember);
     unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
     variants = sorter.sort(tonight.runs());

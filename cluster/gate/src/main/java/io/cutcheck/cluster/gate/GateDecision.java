@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * are grouped into issues has no part in that. {@link ErrorBudget} counts the tests that are made
  * here.
  */
-final class Decision {
+final class GateDecision {
   /** Why the line does not excuse a failure. */
   enum News {
     NEW,
@@ -46,7 +46,8 @@ final class Decision {
   /**
    * @param merges the ids of the fingerprints that people have called one bug, for each such bug
    */
-  Decision(BatchFailures tonight, LineBugs line, LineMutes mutes, Collection<Set<String>> merges) {
+  GateDecision(
+      BatchFailures tonight, LineBugs line, LineMutes mutes, Collection<Set<String>> merges) {
     this.tonight = tonight;
     this.line = line;
     this.mutes = mutes;
