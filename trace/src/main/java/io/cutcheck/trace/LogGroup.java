@@ -21,6 +21,9 @@ final class LogGroup {
 
   final List<String> withoutEnd = new ArrayList<>();
 
+  /** The hash of each sound log's text, if the source asks for a digest. */
+  final List<byte[]> hashes = new ArrayList<>();
+
   private final List<RunFiles.Log> logs;
   private final AtomicLong memoryLeft;
 
@@ -70,7 +73,11 @@ final class LogGroup {
     var reader = new LogReader(partial, new LineBuffer(limits, textBytes));
     try (LogInput input = files.newInput()) {
       for (RunFiles.Log log : logs) {
-        input.start(log);
+        if (files.wantsDigest) {
+          input.startHashing(log);
+        } else {
+          input.start(log);
+        }
         LogReader.Result result = reader.read(log, input);
         Problem problem =
             result.problem() == null && manifest != null
@@ -78,6 +85,9 @@ final class LogGroup {
                 : result.problem();
         if (problem == null) {
           (result.hasEnd() ? withEnd : withoutEnd).add(log.file());
+          if (files.wantsDigest) {
+            hashes.add(input.hash());
+          }
           continue;
         }
         problems.add(withNeed(problem, log, limits, textBytes.get()));

@@ -21,6 +21,7 @@ final class RunFiles implements Closeable {
   private final Archive archive;
   private final Runnable progressHook;
   final Runnable heapCheck;
+  final boolean wantsDigest;
   private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
   private final RunSource.Standing standing;
@@ -34,6 +35,7 @@ final class RunFiles implements Closeable {
     this.limits = limits;
     this.standing = source.standing;
     this.heapCheck = source.heapCheck;
+    this.wantsDigest = source.wantsDigest;
     this.progressHook =
         () -> {
           source.progressHook.run();

@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import static io.cutcheck.trace.TraceAssembler.piecesByName;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -63,12 +64,21 @@ final class RunReader {
     if (!sealed) {
       warnings.add(UNSEALED);
     }
+    Optional<BigDecimal> skew = Optional.ofNullable(manifest).flatMap(Manifest::skew);
     try {
       return new TraceAssembler(partsOf(groups), logs, files.heapCheck)
-          .assemble(tasks, sealed, Optional.ofNullable(manifest).flatMap(Manifest::skew), warnings);
+          .assemble(tasks, sealed, skew, digestOf(groups, skew), warnings);
     } catch (BadLogException tooMuchText) {
       throw new RejectedRun(List.of(tooMuchText.at(null, 0)));
     }
+  }
+
+  private Optional<String> digestOf(List<LogGroup> groups, Optional<BigDecimal> skew) {
+    if (!files.wantsDigest) {
+      return Optional.empty();
+    }
+    List<byte[]> hashes = groups.stream().flatMap(group -> group.hashes.stream()).toList();
+    return Optional.of(LogDigest.combine(logs, hashes, skew));
   }
 
   private List<LogGroup> parse(int groupCount, ParallelTasks tasks) {

@@ -25,15 +25,22 @@ public final class RunSource {
   final Runnable progressHook;
   final Runnable heapCheck;
   final Standing standing;
+  final boolean wantsDigest;
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
-    this(name, opener, () -> {}, () -> {}, Standing.NEW);
+    this(name, opener, () -> {}, () -> {}, Standing.NEW, false);
   }
 
   private RunSource(
-      String name, Opener opener, Runnable progressHook, Runnable heapCheck, Standing standing) {
+      String name,
+      Opener opener,
+      Runnable progressHook,
+      Runnable heapCheck,
+      Standing standing,
+      boolean wantsDigest) {
+    this.wantsDigest = wantsDigest;
     this.standing = standing;
     this.heapCheck = heapCheck;
     this.progressHook = progressHook;
@@ -94,30 +101,40 @@ public final class RunSource {
    * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
    */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, opener, hook, heapCheck, standing);
+    return new RunSource(name, opener, hook, heapCheck, standing, wantsDigest);
   }
 
   /** Calls the check before each buffer is read, and before each column is merged. It may throw. */
   public RunSource withHeapCheck(Runnable check) {
-    return new RunSource(name, opener, progressHook, check, standing);
+    return new RunSource(name, opener, progressHook, check, standing, wantsDigest);
+  }
+
+  /** Has the text hashed as it is parsed, so that the trace has a {@link Trace#digest}. */
+  public RunSource withDigest() {
+    return new RunSource(name, opener, progressHook, heapCheck, standing, true);
   }
 
   /** The same run without these files. */
   public RunSource ignoring(IgnoredFiles ignored) {
     return new RunSource(
-        name, limits -> open(limits).without(ignored), progressHook, heapCheck, standing);
+        name,
+        limits -> open(limits).without(ignored),
+        progressHook,
+        heapCheck,
+        standing,
+        wantsDigest);
   }
 
   /** Logs that a cluster has acknowledged, sent again. {@link OtherFiles} only earn a warning. */
   public RunSource asRepeated() {
     return standing == Standing.STORED
         ? this
-        : new RunSource(name, opener, progressHook, heapCheck, Standing.REPEATED);
+        : new RunSource(name, opener, progressHook, heapCheck, Standing.REPEATED, wantsDigest);
   }
 
   /** A run that is stored. It stays readable, with a warning, whatever lies beside its logs. */
   public RunSource asAccepted() {
-    return new RunSource(name, opener, progressHook, heapCheck, Standing.STORED);
+    return new RunSource(name, opener, progressHook, heapCheck, Standing.STORED, wantsDigest);
   }
 
   public String name() {

@@ -29,6 +29,7 @@ public final class Trace {
   private final LineNumbers lineNumbers;
   private final boolean sealed;
   private final Optional<BigDecimal> statedSkew;
+  private final Optional<String> digest;
   private final List<String> warnings;
   private final long readingBytes;
   private final Optional<TickedOrder> ticked;
@@ -49,6 +50,7 @@ public final class Trace {
       LineNumbers lineNumbers,
       boolean sealed,
       Optional<BigDecimal> statedSkew,
+      Optional<String> digest,
       List<String> warnings,
       long readingBytes) {
     this.processNames = List.copyOf(processNames);
@@ -65,6 +67,7 @@ public final class Trace {
     this.lineNumbers = lineNumbers;
     this.sealed = sealed;
     this.statedSkew = statedSkew;
+    this.digest = digest;
     this.warnings = List.copyOf(warnings);
     this.readingBytes = readingBytes;
     this.ticked = Optional.empty();
@@ -85,6 +88,7 @@ public final class Trace {
     this.lineNumbers = plain.lineNumbers;
     this.sealed = plain.sealed;
     this.statedSkew = plain.statedSkew;
+    this.digest = plain.digest;
     this.warnings = plain.warnings;
     this.readingBytes = plain.readingBytes;
     this.ticked = Optional.of(ticked);
@@ -102,6 +106,11 @@ public final class Trace {
   /** The bound on clock skew in the run's manifest. It is no part of this trace's order. */
   public Optional<BigDecimal> statedSkew() {
     return statedSkew;
+  }
+
+  /** The {@link Traces#digest} of its logs, if they were read {@link RunSource#withDigest}. */
+  public Optional<String> digest() {
+    return digest;
   }
 
   /** The order with its ticks, if this trace came from {@link #withSkew}. */

@@ -49,7 +49,11 @@ final class TraceAssembler {
   }
 
   Trace assemble(
-      ParallelTasks tasks, boolean sealed, Optional<BigDecimal> skew, List<String> warnings)
+      ParallelTasks tasks,
+      boolean sealed,
+      Optional<BigDecimal> skew,
+      Optional<String> digest,
+      List<String> warnings)
       throws RejectedRun {
     List<String> processNames = logs.stream().map(RunFiles.Log::process).toList();
     var lineNumbers =
@@ -93,6 +97,7 @@ final class TraceAssembler {
         lineNumbers,
         sealed,
         skew,
+        digest,
         allWarnings,
         parts.stream().mapToLong(part -> part.memory.spent()).sum());
   }

@@ -37,7 +37,7 @@ public final class Traces {
   /**
    * SHA-256, in hex, of the process names, the logs' decompressed bytes and the manifest's skew.
    * Two runs have the same digest if they have the same logs, however those are packed. The logs
-   * are not parsed.
+   * are not parsed; a caller that parses them too uses {@link RunSource#withDigest}.
    */
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits);

@@ -83,10 +83,11 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
           RunSource.ofTar(upload.request().run(), tar)
               .withProgressHook(WorkerThread.SAFE_POINT::reach);
       Limits limits = limits(upload.tar().bytes());
-      Trace trace = found == null ? Traces.read(logs, limits) : null;
+      Trace trace =
+          found == null ? Traces.read(upload.request().withDigestIfNeeded(logs), limits) : null;
       Map<String, String> tags = RunTags.of(logs, limits);
       Blob blob = Sha256.of(tar);
-      String digest = upload.request().batch() == null ? null : Traces.digest(logs, limits);
+      String digest = upload.request().batch() == null ? null : digestOf(logs, trace, limits);
       boolean takes = found == null || !found.isLost() && found.facts().tar().equals(blob);
       return takes
           ? Optional.of(new Accepted(upload, tar, blob, tags, trace, digest))
@@ -94,6 +95,14 @@ public record PackValidator(Scheduler scheduler, UploadValidator alone) {
     } catch (RejectedRun | IOException e) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * @param trace null if the logs were not parsed
+   */
+  private static String digestOf(RunSource logs, Trace trace, Limits limits)
+      throws RejectedRun, IOException {
+    return trace == null ? Traces.digest(logs, limits) : trace.digest().orElseThrow();
   }
 
   private Limits limits(long tarBytes) {

@@ -65,7 +65,9 @@ public record UploadPipeline(
                 file -> {
                   RunSource logs = upload.reading(TraceLoader.logs(upload.run(), file));
                   return validator.validate(
-                      lost == null ? logs : logs.asRepeated(), estimate, queued);
+                      upload.withDigestIfNeeded(lost == null ? logs : logs.asRepeated()),
+                      estimate,
+                      queued);
                 });
         Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
@@ -75,11 +77,7 @@ public record UploadPipeline(
         if (lost != null && !lost.facts().tar().equals(stored.blob())) {
           return Optional.empty();
         }
-        String digest =
-            upload.batch() == null
-                ? null
-                : tar.<String, RejectedRun, InterruptedException>read(
-                    file -> validator.digest(TraceLoader.logs(upload.run(), file), valid));
+        String digest = valid.trace().digest().orElse(null);
         var logs =
             new Logs(
                 stored, new Content(tar.blob().hash(), valid.manifestTags(), List.of(), digest));

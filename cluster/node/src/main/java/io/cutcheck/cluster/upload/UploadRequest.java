@@ -48,6 +48,11 @@ public record UploadRequest(
     return wasAccepted ? logs.asAccepted() : logs;
   }
 
+  /** Only a batch needs the digest, to notice one run under two names. */
+  RunSource withDigestIfNeeded(RunSource logs) {
+    return batch == null ? logs : logs.withDigest();
+  }
+
   UploadRequest withBytesOn(String node) {
     return new UploadRequest(call, run, suite, batch, tags, nonce, node, wasAccepted);
   }

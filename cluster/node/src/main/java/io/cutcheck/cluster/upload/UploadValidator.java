@@ -180,12 +180,6 @@ public final class UploadValidator {
     }
   }
 
-  /** The digest of logs that have just been validated, in the same turn. */
-  String digest(RunSource logs, ValidatedRun valid)
-      throws RejectedRun, IOException, InterruptedException {
-    return read(valid.permit(), logs, source -> Traces.digest(source, TraceLoader.ADMITTED));
-  }
-
   boolean sameLogs(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
     long cost = scheduler.cost(stored.facts().memoryBytes() / 2);
