@@ -1,7 +1,11 @@
 package io.cutcheck.cluster.store;
 
+import io.cutcheck.cluster.common.Sha256;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -48,6 +52,15 @@ final class ChecksumInputStream extends InputStream {
 
   static long of(CRC32C high, CRC32 low) {
     return high.getValue() << 32 | low.getValue();
+  }
+
+  /** Whether the file has this size and this checksum now. */
+  static boolean matches(Path file, long bytes, long checksum) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var checked = new ChecksumInputStream(in);
+      return Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE) == bytes
+          && checked.checksum() == checksum;
+    }
   }
 
   void require(long wantedBytes, long wantedChecksum) throws IOException {

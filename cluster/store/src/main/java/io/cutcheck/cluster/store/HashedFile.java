@@ -5,6 +5,8 @@ import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,17 +18,32 @@ public final class HashedFile extends ScratchFile {
   private final Path file;
   private final Blob blob;
 
+  /**
+   * Taken from the same buffers as the hash, so that reading the file back needs no second hash.
+   */
+  private final long checksum;
+
   /** Shared by all names of one file. */
   private final AtomicBoolean syncHasFailed;
 
-  HashedFile(Path file, Blob blob) {
-    this(file, blob, new AtomicBoolean());
+  HashedFile(Path file, Blob blob, long checksum) {
+    this(file, blob, checksum, new AtomicBoolean());
   }
 
-  HashedFile(Path file, Blob blob, AtomicBoolean syncHasFailed) {
+  HashedFile(Path file, Blob blob, long checksum, AtomicBoolean syncHasFailed) {
+    this.checksum = checksum;
     this.file = file;
     this.blob = blob;
     this.syncHasFailed = syncHasFailed;
+  }
+
+  /** The file as the disk returns it now. The caller holds that against what it should be. */
+  static HashedFile of(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      var checked = new ChecksumInputStream(in);
+      Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
+      return new HashedFile(file, blob, checked.checksum());
+    }
   }
 
   public Blob blob() {
@@ -36,7 +53,7 @@ public final class HashedFile extends ScratchFile {
   /** A small one's bytes, if they are still those that were hashed. */
   byte[] content() throws IOException {
     byte[] content = Files.readAllBytes(file);
-    if (!Sha256.of(content).equals(blob)) {
+    if (content.length != blob.bytes() || ChecksumInputStream.of(content) != checksum) {
       throw damaged();
     }
     return content;
@@ -44,7 +61,7 @@ public final class HashedFile extends ScratchFile {
 
   HashedFile linkAs(Path name) throws IOException {
     DurableFiles.link(file, name);
-    return new HashedFile(name, blob, syncHasFailed);
+    return new HashedFile(name, blob, checksum, syncHasFailed);
   }
 
   /** Returns once it may count as a copy: it is synced, and has been read back. */
@@ -69,7 +86,7 @@ public final class HashedFile extends ScratchFile {
 
   @Override
   boolean isSound() throws IOException {
-    return Sha256.of(file).equals(blob);
+    return ChecksumInputStream.matches(file, blob.bytes(), checksum);
   }
 
   @Override

@@ -159,9 +159,10 @@ final class LocalReplicas implements Remover.Place {
 
   private boolean restore(FileName file, Blob blob) throws IOException {
     for (Aside aside : setAside.of(file)) {
-      if (Sha256.of(aside.path()).equals(blob)) {
+      HashedFile copy = HashedFile.of(aside.path());
+      if (copy.blob().equals(blob)) {
         sync(aside.path());
-        link(Map.of(file, new HashedFile(aside.path(), blob)));
+        link(Map.of(file, copy));
         stamps.exclusively(file, () -> setAside.delete(aside));
         return true;
       }

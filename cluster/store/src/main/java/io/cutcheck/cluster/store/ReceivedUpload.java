@@ -66,7 +66,7 @@ public final class ReceivedUpload extends ScratchFile {
       var checked = new ChecksumInputStream(in);
       Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
       checked.require(bytes, checksum);
-      return new HashedFile(file, blob, syncHasFailed);
+      return new HashedFile(file, blob, checksum, syncHasFailed);
     }
   }
 
@@ -77,11 +77,7 @@ public final class ReceivedUpload extends ScratchFile {
 
   @Override
   boolean isSound() throws IOException {
-    try (InputStream in = Files.newInputStream(unchecked())) {
-      var checked = new ChecksumInputStream(in);
-      return Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE) == bytes
-          && checked.checksum() == checksum;
-    }
+    return ChecksumInputStream.matches(unchecked(), bytes, checksum);
   }
 
   /** A small one's bytes, if they are still what the client sent. */

@@ -123,11 +123,18 @@ public final class ScratchFolder {
     return fill(
         reserveBytes - reserveBytes / 4,
         (file, out) -> {
-          var high = new CRC32C();
-          var low = new CRC32();
-          writer.write(new CheckedOutputStream(new CheckedOutputStream(out, high), low));
-          return new ReceivedUpload(file, Files.size(file), ChecksumInputStream.of(high, low));
+          long checksum = writeChecksummed(writer, out);
+          return new ReceivedUpload(file, Files.size(file), checksum);
         });
+  }
+
+  /** Returns the checksum of what the writer has written. */
+  private static <E extends Exception> long writeChecksummed(Writer<E> writer, OutputStream out)
+      throws IOException, E {
+    var high = new CRC32C();
+    var low = new CRC32();
+    writer.write(new CheckedOutputStream(new CheckedOutputStream(out, high), low));
+    return ChecksumInputStream.of(high, low);
   }
 
   /**
@@ -140,14 +147,19 @@ public final class ScratchFolder {
         (file, out) -> {
           Blob blob = Sha256.copy(checked, out, bytes);
           checked.require(bytes, checksum);
-          return new HashedFile(file, blob);
+          return new HashedFile(file, blob, checksum);
         });
   }
 
   /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
   public HashedFile spool(InputStream in, long maxBytes) throws IOException {
+    var checked = new ChecksumInputStream(in);
     return fill(
-        reserveBytes / 2, (file, out) -> new HashedFile(file, Sha256.copy(in, out, maxBytes)));
+        reserveBytes / 2,
+        (file, out) -> {
+          Blob blob = Sha256.copy(checked, out, maxBytes);
+          return new HashedFile(file, blob, checked.checksum());
+        });
   }
 
   /** Takes in another form of a new run. */
@@ -156,8 +168,8 @@ public final class ScratchFolder {
         reserveBytes / 2,
         (file, out) -> {
           MessageDigest digest = Sha256.newDigest();
-          writer.write(new DigestOutputStream(out, digest));
-          return new HashedFile(file, Sha256.finish(digest, Files.size(file)));
+          long checksum = writeChecksummed(writer, new DigestOutputStream(out, digest));
+          return new HashedFile(file, Sha256.finish(digest, Files.size(file)), checksum);
         });
   }
 
