@@ -10,14 +10,17 @@ import java.nio.file.Path;
 
 /** Compresses an upload of plain logs before it is stored, since they take six times the space. */
 public record UploadCompressor(ScratchFolder scratch, Scheduler scheduler) {
-  /** The file to store, which the caller closes as well as the tar. Computes under this permit. */
-  HashedFile storedForm(HashedFile tar, Permit permit) throws IOException, InterruptedException {
-    return tar.read(
-        file ->
-            TarCompression.isWorthwhile(file) ? compress(file, permit) : scratch.duplicate(tar));
+  /**
+   * The file to store, which the caller closes as well as the tar. Computes under this permit.
+   *
+   * @param file the tar's path, so the caller is within {@link HashedFile#read}
+   */
+  HashedFile storedForm(HashedFile tar, Path file, Permit permit)
+      throws IOException, InterruptedException {
+    return TarCompression.isWorthwhile(file) ? compress(file, permit) : scratch.duplicate(tar);
   }
 
-  /** The same, for a caller that has no permit. */
+  /** The same, for a caller that has no permit and is not reading the tar. */
   HashedFile storedForm(HashedFile tar) throws IOException, InterruptedException {
     return tar.read(
         file -> {

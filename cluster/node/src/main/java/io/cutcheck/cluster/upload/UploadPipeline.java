@@ -19,6 +19,7 @@ import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.RunTags;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,6 +33,17 @@ public record UploadPipeline(
     UploadRecorder recorder,
     JobDispatcher dispatcher,
     StageTimes stages) {
+  /** All that is made of a new run's tar, so that one check of the file covers it. */
+  private record Prepared(ValidatedRun valid, long validatedAt, HashedFile stored)
+      implements AutoCloseable {
+    @Override
+    public void close() throws IOException {
+      try (valid) {
+        stored.close();
+      }
+    }
+  }
+
   /**
    * Returns once the run is durable. The caller may delete the tar then.
    *
@@ -60,37 +72,54 @@ public record UploadPipeline(
   private Optional<UploadOutcome> create(
       UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
-    try (ValidatedRun valid =
-            tar.<ValidatedRun, RejectedRun, InterruptedException>read(
-                file -> {
-                  RunSource logs = upload.reading(TraceLoader.logs(upload.run(), file));
-                  return validator.validate(
-                      upload.withDigestIfNeeded(lost == null ? logs : logs.asRepeated()),
-                      estimate,
-                      queued);
-                });
+    try (Prepared prepared =
+            tar.<Prepared, RejectedRun, InterruptedException>read(
+                file -> prepare(upload, tar, file, lost != null, estimate, queued));
         Reservation job = dispatcher.reserve(upload.run())) {
       CrashPoint.UPLOAD_VALIDATED.reach();
-      long validatedAt = stages.now();
-      UploadOutcome outcome;
-      try (HashedFile stored = compressor.storedForm(tar, valid.permit())) {
-        if (lost != null && !lost.facts().tar().equals(stored.blob())) {
-          return Optional.empty();
-        }
-        String digest = valid.trace().digest().orElse(null);
-        var logs =
-            new Logs(
-                stored, new Content(tar.blob().hash(), valid.manifestTags(), List.of(), digest));
-        outcome = recorder.create(upload, logs, valid.trace(), lost == null ? 0 : lost.id());
+      ValidatedRun valid = prepared.valid();
+      if (lost != null && !lost.facts().tar().equals(prepared.stored().blob())) {
+        return Optional.empty();
       }
+      String digest = valid.trace().digest().orElse(null);
+      var content = new Content(tar.blob().hash(), valid.manifestTags(), List.of(), digest);
+      UploadOutcome outcome =
+          recorder.create(
+              upload,
+              new Logs(prepared.stored(), content),
+              valid.trace(),
+              lost == null ? 0 : lost.id());
       if (outcome.kind() != UploadOutcome.Kind.NAME_TAKEN) {
         CrashPoint.UPLOAD_RECORDED.reach();
-        stages.end(Stage.STORING, validatedAt);
+        stages.end(Stage.STORING, prepared.validatedAt());
       }
       if (outcome.check() != null) {
         job.recorded(outcome.run(), outcome.check().id(), valid.trace());
       }
       return Optional.of(outcome);
+    }
+  }
+
+  private Prepared prepare(
+      UploadRequest upload,
+      HashedFile tar,
+      Path file,
+      boolean isRepeat,
+      long estimate,
+      Runnable queued)
+      throws RejectedRun, IOException, InterruptedException {
+    RunSource logs =
+        upload.withDigestIfNeeded(upload.reading(TraceLoader.logs(upload.run(), file)));
+    ValidatedRun valid = validator.validate(isRepeat ? logs.asRepeated() : logs, estimate, queued);
+    long validatedAt = stages.now();
+    HashedFile stored = null;
+    try {
+      stored = compressor.storedForm(tar, file, valid.permit());
+      return new Prepared(valid, validatedAt, stored);
+    } finally {
+      if (stored == null) {
+        valid.close();
+      }
     }
   }
 

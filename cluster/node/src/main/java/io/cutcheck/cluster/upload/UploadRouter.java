@@ -249,7 +249,7 @@ public final class UploadRouter {
 
   private long estimate(UploadRequest upload, ReceivedUpload received)
       throws RejectedRun, IOException {
-    return received.read(
+    return received.guess(
         file -> pipeline.validator().estimate(upload.reading(RunSource.of(upload.run(), file))));
   }
 

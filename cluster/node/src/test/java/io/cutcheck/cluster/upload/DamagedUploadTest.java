@@ -55,6 +55,16 @@ class DamagedUploadTest {
   }
 
   @Test
+  void neitherAreThoseThatGetCompressedAndNothingOfThemIsLeft() throws Exception {
+    HashedFile sound = tarOf(EVENT.repeat(300_000));
+    replace(sound, "\"x\":1", "\"x\":0");
+
+    assertThatExceptionOfType(Unavailable.class).isThrownBy(() -> create(sound));
+    sound.close();
+    assertThat(scratch.folder()).isEmptyDirectory();
+  }
+
+  @Test
   void compressionDoesNotGiveChangedLogsAHashOfTheirOwn() throws Exception {
     var compressor = new UploadCompressor(scratch, scheduler);
     HashedFile plain = tarOf(EVENT.repeat(300_000));
@@ -83,7 +93,7 @@ class DamagedUploadTest {
   private void create(HashedFile tar) throws Exception {
     var stages = new StageTimes(new SimpleMeterRegistry(), Clock.SYSTEM);
     var validator = new UploadValidator(scheduler, null, Limits.DEFAULT, stages);
-    new UploadPipeline(validator, null, null, null, stages)
+    new UploadPipeline(validator, new UploadCompressor(scratch, scheduler), null, null, stages)
         .take(
             new UploadRequest(Call.at(0), "run", null, null, Map.of(), 1, null),
             tar,

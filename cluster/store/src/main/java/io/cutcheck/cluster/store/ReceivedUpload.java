@@ -60,6 +60,20 @@ public final class ReceivedUpload extends ScratchFile {
     return held != null ? Sha256.of(held) : hashed().blob();
   }
 
+  /**
+   * A figure that may be wrong without harm, such as a guess at the memory that the run needs. The
+   * file is checked only if the reader fails, so that the client is not blamed for the disk.
+   */
+  public <A extends Exception, B extends Exception> long guess(PathReader<Path, Long, A, B> reader)
+      throws IOException, A, B {
+    try {
+      return reader.read(unchecked());
+    } catch (Exception failure) {
+      requireSound();
+      throw failure;
+    }
+  }
+
   /** The same file, with its hash. */
   public HashedFile hashed() throws IOException {
     try (InputStream in = Files.newInputStream(unchecked())) {

@@ -54,6 +54,19 @@ class ReceivedUploadTest {
     }
   }
 
+  @Test
+  void aGuessThatFailsIsBlamedOnTheDiskIfTheFileHasChanged() throws IOException {
+    ScratchFile.PathReader<Path, Long, IOException, IOException> failing =
+        _ -> {
+          throw new IOException("no tar");
+        };
+    assertThatIOException().isThrownBy(() -> arrival.guess(failing)).withMessage("no tar");
+
+    Files.write(arrival.unchecked(), flipped(0));
+
+    assertThatIOException().isThrownBy(() -> arrival.guess(failing)).withMessageContaining("disk");
+  }
+
   private HashedFile passOn(byte[] bytes) throws IOException {
     return peer.passedOn(new ByteArrayInputStream(bytes), arrival.bytes(), arrival.checksum());
   }
