@@ -134,7 +134,11 @@ public record Issue(
       String suite,
       boolean variant) {}
 
-  /** An issue that is open, though neither a batch nor the night before it has it. */
+  /**
+   * An issue that is open, though neither a batch nor the night before it has it.
+   *
+   * @param lastSeen null if that was before the nights that a gate reads
+   */
   public record Dormant(String id, String lastSeen, List<String> owners, Allowance allowance) {}
 
   /** So many of a batch's runs had the issue. */

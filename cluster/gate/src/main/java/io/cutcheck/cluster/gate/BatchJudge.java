@@ -8,10 +8,13 @@ import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.digest.Judgement;
 import io.cutcheck.view.digest.Shortfall;
+import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Holds one count of a batch against the records as they are now. */
@@ -76,17 +79,34 @@ final class BatchJudge {
             isWhole && !counted.mayLackRuns(),
             Judgement.Source.UNRECORDED);
     Predicate<Issue> isListed = it -> ending.endsTonight(it) || !"gone".equals(it.state());
+    List<Issue> listed = issues.stream().filter(isListed).toList();
     BatchDigest digest =
         counts.judged(
             judgement,
             shortfall.orElse(null),
             since.or(() -> nights.reversed().stream().findFirst()).map(Night::batch).orElse(null),
-            issues.stream().filter(isListed).toList(),
-            issues.stream()
-                .filter(it -> !isListed.test(it) && !it.openOn().isEmpty())
-                .map(it -> new Issue.Dormant(it.id(), it.lastSeen(), it.owners(), it.allowance()))
-                .toList(),
+            listed,
+            dormant(gate.answer(), issues, listed),
             gate.answer()::shownIssueOf);
     return new DigestService.Judged(counted, used, known, gate, digest);
+  }
+
+  /** Every issue that the line would excuse, and that is not listed. */
+  private List<Issue.Dormant> dormant(
+      NightComparison answer, List<Issue> inSight, List<Issue> listed) {
+    Map<String, List<Fingerprint>> open = answer.open();
+    listed.forEach(it -> open.remove(it.id()));
+    Map<String, String> lastSeen =
+        inSight.stream().collect(Collectors.toMap(Issue::id, Issue::lastSeen));
+    var owners = QuestionOwners.of(counted.digest());
+    return open.entrySet().stream()
+        .map(
+            it ->
+                new Issue.Dormant(
+                    it.getKey(),
+                    lastSeen.get(it.getKey()),
+                    owners.ownersOf(it.getValue()),
+                    answer.allowance(it.getValue())))
+        .toList();
   }
 }

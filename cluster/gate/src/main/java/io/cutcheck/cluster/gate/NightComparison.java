@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -50,6 +51,7 @@ final class NightComparison {
   private final Set<Fingerprint> variants;
   private final Set<Fingerprint> unseen;
   private final String lineName;
+  private final LineBugs bugs;
   private final GateDecision rule;
   private final Map<String, IssueNights> issues = new LinkedHashMap<>();
 
@@ -60,6 +62,7 @@ final class NightComparison {
       BatchFailures tonight, RecordedLine line, LineBugs bugs, LineMutes mutes, KnownIssues known) {
     this.tonight = tonight;
     this.known = known;
+    this.bugs = bugs;
     lineName = line.name();
     sorter = new IssueSorter(known);
     BiPredicate<String, String> counts =
@@ -104,6 +107,28 @@ final class NightComparison {
   /** By the ids of the issues as they are shown, their fingerprints on all the nights. */
   Map<String, List<Fingerprint>> members() {
     return sorter.shown();
+  }
+
+  /**
+   * By the ids of the issues as they are shown, the fingerprints that the line has open. A bug
+   * stays open when its last night goes out of sight, so some may be of no issue that is listed.
+   */
+  Map<String, List<Fingerprint>> open() {
+    return bugs.open()
+        .filter(bug -> lineName != null && tonight.asks(bug.question(), bug.wording()))
+        .map(LineBugs::fingerprint)
+        .collect(Collectors.groupingBy(this::shownIssueOfOpen, TreeMap::new, Collectors.toList()));
+  }
+
+  private String shownIssueOfOpen(Fingerprint print) {
+    return issueOf(print) == null
+        ? known.shownAs(known.issueOf(print).orElse(print.id()))
+        : shownIssueOf(print);
+  }
+
+  /** Of some that are open. */
+  Issue.Allowance allowance(List<Fingerprint> prints) {
+    return rule.allowance(prints).orElseThrow();
   }
 
   /** What a mute excuses stays news to the line, but is shown as that only on its first night. */

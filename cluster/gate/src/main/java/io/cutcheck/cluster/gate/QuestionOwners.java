@@ -51,7 +51,7 @@ record QuestionOwners(Map<String, String> byQuestion) {
     return issues.stream().map(issue -> issue.ownedBy(ownersOf(members.get(issue.id())))).toList();
   }
 
-  private List<String> ownersOf(List<Fingerprint> prints) {
+  List<String> ownersOf(List<Fingerprint> prints) {
     return prints.stream()
         .map(print -> byQuestion.getOrDefault(print.question(), ""))
         .filter(owner -> !owner.isEmpty())

@@ -186,6 +186,20 @@ class OpenAndClosedTest {
   }
 
   @Test
+  void alsoOfOneWhoseNightsAreOutOfSight() throws Exception {
+    gate(MAIN, 20, 1);
+    nights(ReadRecords.MOST_NIGHTS, 20);
+    String pull = batch(PULL, 40, 40);
+
+    assertThat(played.digest(pull).dormant())
+        .extracting(Issue.Dormant::id)
+        .containsExactly(way(0).id());
+    resolve(0, null);
+    assertThat(played.digest(pull).dormant()).isEmpty();
+    assertThat(gate(PULL, 20, 1)).isOne();
+  }
+
+  @Test
   void pullRequestsStayOutOfWhatTheListSaysOfALinesIssue() throws Exception {
     gate(PULL, 20, 9);
     gate(MAIN, 20, 5);
