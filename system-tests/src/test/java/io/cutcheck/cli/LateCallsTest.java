@@ -100,7 +100,7 @@ class LateCallsTest {
     /** Whether the late call would, once the later one is done. */
     boolean removesOrReplaces() {
       return "DELETE".equals(late.method())
-          || route.matches(".*/(versions|mute|merge|\\{token}|\\{hook})")
+          || route.matches(".*/(versions|mute|merge|resolve|\\{token}|\\{hook})")
           || late.path().endsWith("-size");
     }
 
@@ -597,12 +597,7 @@ class LateCallsTest {
     for (String verb : List.of("mute", "merge")) {
       for (String method : List.of("PUT", "DELETE")) {
         String name = prefix + "-" + method + "-" + verb;
-        for (String question : List.of("a", "b")) {
-          post("/v1/suites/" + name + "/versions", ONE.replace("[q]", "[" + question + "]")).make();
-          stored(name + question, "suite=%s&batch=%s".formatted(name, name + question));
-          get(at(name + question) + "/checks/" + name + "?wait=100").make();
-        }
-        String list = "/v1/suites/" + name + "/issues";
+        String list = twoIssues(name);
         JsonNode found = get(list).make().path("issues");
         String path = list + "/" + found.at("/0/id").asText() + "/" + verb;
         Call set = put(path, "{\"into\": \"%s\"}".formatted(found.at("/1/id").asText()));
@@ -615,7 +610,25 @@ class LateCallsTest {
                 list));
       }
     }
+    String list = twoIssues(prefix + "-resolve");
+    String issue = list + "/" + get(list).make().at("/issues/0/id").asText();
+    cases.add(
+        new Case(
+            "PUT /v1/suites/{suite}/issues/{issue}/resolve",
+            put(issue + "/resolve", ""),
+            put(issue + "/mute", ""),
+            list));
     return cases;
+  }
+
+  /** Returns the path of their list. */
+  private static String twoIssues(String suite) {
+    for (String question : List.of("a", "b")) {
+      post("/v1/suites/" + suite + "/versions", ONE.replace("[q]", "[" + question + "]")).make();
+      stored(suite + question, "suite=%s&batch=%s".formatted(suite, suite + question));
+      get(at(suite + question) + "/checks/" + suite + "?wait=100").make();
+    }
+    return "/v1/suites/" + suite + "/issues";
   }
 
   /** A night of a batch that has been deleted since would excuse the other batch's failure. */
