@@ -174,7 +174,7 @@ def run(options: argparse.Namespace) -> bool:
         admin = Api(Transport(hosts.credentials, "admin"), runs, log)
         team, hook = teams.Teams(api, admin, hosts.urls, options.seed, load._retry), hook_receiver.HookReceiver(admin, hosts.urls)
         with contextlib.suppress(lab.Stuck):
-            hosts.await_ready()
+            hosts.found()
             if options.teams:
                 hook.start()
                 load.further = team.workloads()
