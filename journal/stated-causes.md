@@ -26,3 +26,17 @@ With 3.1 both have one key, the same. The price is rare variants, each of which 
 or where two swaps replace one value, which has no answer in it.
 
 Not tried: whether the newer value is ever read again. A stale read's newer value is often overwritten at once, so it would share a key with a lost write by chance.
+
+## The gate on etcd's Raft
+
+One node; three nights of 200 runs with a known bug; then 20 unchanged pull requests of 100 runs, and one with each other bug beside it. Nothing was muted. Each ran once, on new seeds.
+
+| known bug | issues of the first night | unchanged pull requests that fail | other bugs that fail the gate |
+| --- | --- | --- | --- |
+| a vote that is not synced | 1, and a flaky p99 | 0 of 20 (3.1, muted: 7 of 10) | 5 of 5 |
+| a stale read | 2, and a flaky p99 | 0 of 20 | 5 of 5 |
+
+The seventh bug, a lost deletion, passes: with unique values the simulator deletes nothing, and repeated values can't be asked about yet. A passing gate printed at most 17 lines, where 3.1 printed 1,004.
+
+The suite included `raft.toml`. Its own questions got a constant cause each, or the sender's label, and followed from Raft's. That of `linearizable` was whether the run has a get, and a put,
+that the event which received it answers at once. That was written knowing the bugs. The default key was not tried through the gate; the table above has its keys.
