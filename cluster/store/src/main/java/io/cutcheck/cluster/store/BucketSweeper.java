@@ -43,6 +43,7 @@ final class BucketSweeper {
   private final Clock clock;
   private final RunsOfFiles runs;
   private final PackSearch search;
+  private final OrphanSweep orphans;
   private volatile Map<FileName, Long> missingSinceNanos = Map.of();
   private volatile int runsSetAside;
 
@@ -60,7 +61,9 @@ final class BucketSweeper {
     this.files = files;
     this.clock = clock;
     runs = new RunsOfFiles(catalog);
-    search = new PackSearch(catalog, (file, reader) -> files.bucket().get(file.toString(), reader));
+    PackSearch.Source source = (file, reader) -> files.bucket().get(file.toString(), reader);
+    search = new PackSearch(catalog, source);
+    orphans = new OrphanSweep(catalog, FileTable.BUCKET, source);
   }
 
   /** The runs that lacked a file in the last sweep. */
@@ -214,6 +217,7 @@ final class BucketSweeper {
       if (!dated.isEmpty()) {
         views.requireStore(strays.storeId());
         catalog.execute(new SetAside(dated));
+        orphans.through(fenced);
       }
       unnamed.clear();
     }

@@ -42,6 +42,7 @@ final class DiskSweeper {
   private final LocalReplicas disk;
   private final BackgroundTasks tasks;
   private final PackSearch search;
+  private final OrphanSweep orphans;
 
   /** Copies of lost files that need not be read again while they lie aside. */
   private final Set<FileName> unsound = new HashSet<>();
@@ -60,6 +61,7 @@ final class DiskSweeper {
     this.disk = spares.holders().disk();
     this.tasks = tasks;
     search = new PackSearch(catalog, disk.setAside()::read);
+    orphans = new OrphanSweep(catalog, remover.holder(), disk.setAside()::read);
   }
 
   /** A large disk is swept less often, so the catalog's load is about the same at any size. */
@@ -156,6 +158,7 @@ final class DiskSweeper {
           waiting.add(file);
         }
       }
+      orphans.through(unknown.stream().filter(file -> !waiting.contains(file)).toList());
       waiting.stream()
           .filter(file -> disk.stamp(file) >= strays.fence())
           .limit(MOST_REMEMBERED - unfenced.size())

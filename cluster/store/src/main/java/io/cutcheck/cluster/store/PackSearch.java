@@ -34,6 +34,17 @@ final class PackSearch {
   interface Source {
     /** Empty if the file is gone. */
     Optional<byte[]> read(FileName file, Bucket.ObjectReader<byte[]> reader) throws IOException;
+
+    /** Empty if it is gone, damaged or unreadable. */
+    default Optional<byte[]> soundCopy(FileName pack) {
+      try {
+        return read(pack, in -> in.readNBytes(Pack.MOST_BYTES))
+            .filter(content -> Sha256.of(content).hash().equals(pack.hash()));
+      } catch (IOException e) {
+        LOG.debug("can't read {} now", pack, e);
+        return Optional.empty();
+      }
+    }
   }
 
   private final Catalog catalog;
@@ -58,7 +69,7 @@ final class PackSearch {
       return;
     }
     for (FileName pack : packs) {
-      if (soundCopy(pack).orElse(null) instanceof byte[] content) {
+      if (source.soundCopy(pack).orElse(null) instanceof byte[] content) {
         List<FileSlice> found = find(pack.toString(), content, wanted);
         if (!found.isEmpty()) {
           catalog.execute(new UnplacedLogs.Locate(new Blob(pack.hash(), content.length), found));
@@ -67,17 +78,6 @@ final class PackSearch {
           searched.add(pack);
         }
       }
-    }
-  }
-
-  private Optional<byte[]> soundCopy(FileName pack) {
-    try {
-      return source
-          .read(pack, in -> in.readNBytes(Pack.MOST_BYTES))
-          .filter(content -> Sha256.of(content).hash().equals(pack.hash()));
-    } catch (IOException e) {
-      LOG.debug("can't read {} now", pack, e);
-      return Optional.empty();
     }
   }
 
