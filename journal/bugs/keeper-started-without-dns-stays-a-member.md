@@ -14,12 +14,14 @@ Three keepers restarted during a short outage of DNS. The cluster was not ready 
 
 ## Fix
 
-Open. None was tried. Refusing to start would also stop every node whose list names a keeper that is gone for good. The node would have to go on looking, and start its server late.
+The node goes on looking (`UnresolvedKeepers`). If such a name turns out to be its own, it says so and exits with 4, as it does when it loses a thread that it needs. Whatever started it starts it again, now as a keeper.
+
+Refusing to start would also stop every node whose list names a keeper that is gone for good. Starting the server late would need no restart, but a node's options, its member's name and its sessions all depend on whether it has one.
 
 ## Test
 
-`open-bugs/keeper-started-without-dns-stays-a-member`, which is expected to fail.
+`LateNameTest`, which failed without the fix.
 
 ## Cost
 
-None.
+A node that nothing restarts is down, where it was an ordinary node. While a keeper's name does not resolve, the other nodes look it up as often as the JVM's cache lets them, every 10 s.

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
+import io.cutcheck.cluster.coordination.UnresolvedKeepers;
 import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
@@ -205,6 +206,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeSettings settings = settings();
     Vitals.arm();
+    endIfKeeperAfterAll(coordination.unresolvedKeepers(settings.place()));
     try (var node = new Node(settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
       HeapWatchdog.start(node::works);
@@ -214,6 +216,25 @@ final class NodeCommand implements Callable<Integer> {
       throw new UsageError("cutcheck: " + e.getMessage());
     }
     return ExitCode.OK.number();
+  }
+
+  /** Only a start makes a keeper. */
+  private static void endIfKeeperAfterAll(UnresolvedKeepers keepers) {
+    Thread.ofPlatform()
+        .name("looking up the keepers")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                keepers
+                    .awaitOwn()
+                    .map(own -> "the keeper " + own + " is this node, but did not resolve at first")
+                    .map(IllegalStateException::new)
+                    .ifPresent(why -> Vitals.lost(Thread.currentThread(), why));
+              } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+              }
+            });
   }
 
   private static void stop(Node node) {

@@ -245,10 +245,21 @@ public final class CoordinationFlags {
 
   private Optional<ServerAddress> ownAddress(
       List<ServerAddress> founders, String name, InetAddress address) {
-    return founders.stream()
-        .filter(server -> !noServer && server.port() == serverPort)
+    return possiblySelf(founders).stream()
         .filter(server -> server.host().equals(name) || server.reaches(address))
         .findFirst();
+  }
+
+  private List<ServerAddress> possiblySelf(List<ServerAddress> founders) {
+    return founders.stream().filter(server -> !noServer && server.port() == serverPort).toList();
+  }
+
+  /** The keepers that a node which has started with these options may yet turn out to be. */
+  public UnresolvedKeepers unresolvedKeepers(CoordinationOptions place) {
+    List<ServerAddress> founders =
+        servers.stream().map(server -> ServerAddress.parse(server, serverPort)).toList();
+    return new UnresolvedKeepers(
+        place.server().isPresent() ? List.of() : possiblySelf(founders), place.listen());
   }
 
   private static void require(boolean condition, String otherwise) {
