@@ -21,7 +21,7 @@ The race is removed. A leader asks the others only once its own attempt has fail
 
 ## Cost
 
-[A leader that is cut off from the bucket](leader-cut-off-from-bucket-stalls-writes.md) holds up writes for 30 s again.
+[A leader that is cut off from the bucket](leader-cut-off-from-bucket-stalls-writes.md) held up writes for 30 s again, until the keepers [compared equal work](slow-leader-stalls-the-cluster.md).
 
 ## Not covered
 

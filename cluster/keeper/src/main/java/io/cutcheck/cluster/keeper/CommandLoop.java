@@ -53,7 +53,7 @@ final class CommandLoop implements AutoCloseable {
   /**
    * @param givesWay asked between blocks, while another keeper could take over
    */
-  void run(BooleanSupplier givesWay) throws IOException, InterruptedException {
+  void run(BooleanSupplier givesWay, BlockTimer timer) throws IOException, InterruptedException {
     while (!session.hasEnded() && !(clock.hasSuccessor() && givesWay.getAsBoolean())) {
       try (var batch =
           new CommandBatch(inbox.commands(), work.isDue() ? Duration.ZERO : LOOK_EVERY)) {
@@ -66,7 +66,9 @@ final class CommandLoop implements AutoCloseable {
             || members.isDue()
             || clock.isDue()
             || snapshots.isDue()) {
+          timer.begin();
           makeBlock(batch);
+          timer.end();
         }
       }
       inbox.requireNoEvidence();

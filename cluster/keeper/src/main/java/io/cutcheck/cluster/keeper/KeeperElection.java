@@ -29,6 +29,7 @@ final class KeeperElection {
   private final Continuity continuity;
   private final SharedBucket shared;
   private final Pulse changed;
+  private final SlowLeaderCheck slowness;
   private volatile KeeperRole role = NO_KEEPER;
   private volatile Arbiter.Session session;
   private volatile boolean closed;
@@ -41,6 +42,7 @@ final class KeeperElection {
     this.continuity = continuity;
     this.shared = shared;
     changed = new Pulse(context.clock());
+    slowness = new SlowLeaderCheck(context);
   }
 
   void start() {
@@ -49,6 +51,10 @@ final class KeeperElection {
 
   KeeperRole role() {
     return role;
+  }
+
+  long pace() throws InterruptedException {
+    return slowness.pace(role);
   }
 
   /**
@@ -134,6 +140,7 @@ final class KeeperElection {
         context.replica().last() == null || !(role instanceof Follower known && known.wasCurrent());
     return (hasJustLed ? TURNS_AFTER_LEADING : 0)
         + (shared.wasDenied() ? 2 * TURNS_AFTER_LEADING : 0)
+        + (slowness.hasJustGivenWay() ? TURNS_AFTER_LEADING + 2 : 0)
         + (lags ? 2 : 0)
         + (context.peers().leadsEnsemble() ? 1 : 0);
   }
@@ -170,7 +177,7 @@ final class KeeperElection {
             });
     try {
       while (isKeeper() && !in.hasEnded() && !context.clock().await(LOOK_EVERY, over::await)) {
-        LOG.trace("this keeper still leads");
+        slowness.watch(term, in::close);
       }
     } finally {
       term.end();

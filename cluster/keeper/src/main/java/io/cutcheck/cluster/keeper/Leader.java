@@ -31,6 +31,7 @@ final class Leader implements KeeperRole {
   private final BooleanSupplier givesWay;
   private final Upstream self;
   private final LeaderInbox inbox;
+  private final BlockTimer blockTimer;
   private final long electedAtNanos;
   private volatile boolean blank = true;
   private volatile boolean hasBlock;
@@ -52,6 +53,7 @@ final class Leader implements KeeperRole {
     self = new Upstream(context.self(), context);
     electedAtNanos = context.clock().nanoTime();
     inbox = new LeaderInbox(context.clock());
+    blockTimer = new BlockTimer(context.clock());
   }
 
   @Override
@@ -86,6 +88,10 @@ final class Leader implements KeeperRole {
 
   LeaderInbox inbox() {
     return inbox;
+  }
+
+  BlockTimer blockTimer() {
+    return blockTimer;
   }
 
   /** Whether this call has founded the cluster. It fails unless that, or the cluster serves. */
@@ -167,7 +173,7 @@ final class Leader implements KeeperRole {
       while (!session.hasEnded() && inbox.evidence() == null && start.awaitsHolders()) {
         context.clock().sleep(ASK_HOLDERS_EVERY);
       }
-      loop.run(givesWay);
+      loop.run(givesWay, blockTimer);
     } catch (Diverged | WentBack evidence) {
       throw evidence;
     } catch (IOException e) {

@@ -33,6 +33,7 @@ final class LeaderEndpoints {
     calls.serve(LogCall.REBUILD, this::rebuild);
     calls.serve(LogCall.INIT, this::init);
     calls.serve(LogCall.CONFIRM, this::confirm);
+    calls.serve(LogCall.PACE, _ -> election.pace());
     calls.serve(LogCall.VOUCH, asked -> shared.finds(LogBlock.decode(asked.encoded().getFirst())));
     calls.serve(
         LogCall.LOOK, asked -> shared.looksFor(LogBlock.decode(asked.encoded().getFirst())));

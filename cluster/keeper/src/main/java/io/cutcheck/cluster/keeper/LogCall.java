@@ -55,6 +55,7 @@ record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Duration s
       new LogCall<>("sightings", Caller.class, Sightings.class, SHORT);
   static final LogCall<Caller, ClockReading> CLOCK =
       new LogCall<>("clock", Caller.class, ClockReading.class, SHORT);
+  static final LogCall<Caller, Long> PACE = new LogCall<>("pace", Caller.class, Long.class, SHORT);
   static final LogCall<Blocks, Boolean> CONFIRM =
       new LogCall<>("confirm", Blocks.class, Boolean.class, LONG);
   static final LogCall<Blocks, Boolean> VOUCH =

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -410,7 +409,6 @@ class LeaderDutiesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aLeaderThatTheBucketKeepsWaitingGivesWayOnlyIfTheFaultIsItsOwn(boolean itsOwn) {
-    var stalled = new AtomicBoolean();
     SimulatedCluster.playMany(
         5,
         cluster -> {
@@ -420,16 +418,10 @@ class LeaderDutiesTest {
           for (String node : itsOwn ? List.of(leader) : log.nodes) {
             log.bucketDelays.put(node, Duration.ofMillis(itsOwn ? 30_000 : 1700));
           }
-          if (!takesASecondWrite(log)) {
-            assertThat(itsOwn).as("only a leader that is cut off stalls the write").isTrue();
-            stalled.set(true);
-            return;
-          }
+          assertThat(takesASecondWrite(log)).isTrue();
           cluster.clock().sleep(Duration.ofSeconds(20));
           assertThat(log.arbiter.leader().orElseThrow().equals(leader)).isEqualTo(!itsOwn);
         });
-    // Expected to fail: journal/bugs/leader-cut-off-from-bucket-stalls-writes.md.
-    assumeThat(stalled.get()).isFalse();
   }
 
   @ParameterizedTest

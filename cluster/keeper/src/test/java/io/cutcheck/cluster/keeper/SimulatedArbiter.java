@@ -85,6 +85,11 @@ final class SimulatedArbiter {
     failsNextWrite = true;
   }
 
+  /** The node's sessions are heard from, if it runs. For one that runs too briefly to be seen. */
+  void ping(String node) {
+    List.copyOf(sessions).stream().filter(link -> link.node.id().equals(node)).forEach(Link::look);
+  }
+
   void heal() {
     cutOff.clear();
     lateCalls = 0;
