@@ -6,7 +6,7 @@ It also hashed a tar nine times on its way to three copies, since every check of
 ## Measurements
 
 Nodes' CPU for a run with one trivial question. Each build had three one-core nodes with TLS, and the clusters took turns of six uploads, three at a time, after one turn to warm up.
-The runs were `payments.py generate --processes 200 --events 2000000`, with new seeds 7101 and 7102: 76 MB as a tar, and 576 MB of text. The machine was busy, with a load of 11 to 45 on 32 cores, so compare within a turn.
+The runs were `payments.py generate --processes 200 --events 2000000`, with new seeds 7101 and 7102: 76 MB as a tar, and 576 MB of text. The machine was busy, with a load of 11 at the start and 45 at the end, on 32 cores, so compare within a turn.
 [`turns.py`](trials/upload-passes/turns.py) is the script. Each row adds one change to the row above.
 
 | | s a run, in five turns | mean | gain by itself, worst to best turn | MB read, from files and sockets |
