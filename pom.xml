@@ -18,6 +18,7 @@
     <module>trace</module>
     <module>query</module>
     <module>testkit</module>
+    <module>maxsat</module>
     <module>detect</module>
     <module>verify</module>
     <module>generate</module>
@@ -59,6 +60,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-maxsat</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

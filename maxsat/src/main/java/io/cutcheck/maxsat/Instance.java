@@ -1,0 +1,20 @@
+package io.cutcheck.maxsat;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Constraints, and a sum to maximise. Literal {@code 2v} is variable {@code v}, and {@code 2v + 1}
+ * its negation. The solver changes none of the arrays.
+ */
+public record Instance(int variables, List<int[]> clauses, List<AtLeast> rows, Weighted objective) {
+  /** Literals of different variables, with positive weights whose total fits 62 bits. */
+  public record Weighted(int[] literals, long[] weights) {
+    public long total() {
+      return Arrays.stream(weights).reduce(0, Math::addExact);
+    }
+  }
+
+  /** The true literals weigh at least the bound. */
+  public record AtLeast(Weighted sum, long bound) {}
+}
