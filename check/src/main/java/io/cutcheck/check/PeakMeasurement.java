@@ -4,6 +4,7 @@ import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.BoundWitness;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Json;
@@ -11,6 +12,7 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -22,12 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /**
  * The work on one {@code highest} or {@code lowest}. All the questions of its {@link PeakSearch}
- * share one budget. Two of the answers then go to the independent checker, as any verdict does:
- * that the value is reached, and that it is never passed.
+ * share one budget, and what they leave open goes to the windows. Two of the answers then go to the
+ * independent checker, as any verdict does: that the value is reached, and that it is never passed.
  */
 final class PeakMeasurement implements PeakSearch.Engine {
   /** The climb may ask a hundred questions. Together they get the free steps of so many. */
@@ -119,6 +120,21 @@ final class PeakMeasurement implements PeakSearch.Engine {
     }
   }
 
+  private boolean isNearEnough(PeakSearch search) {
+    return search.best().isPresent()
+        && search.limit().isPresent()
+        && question.tolerance().allows(search.best().get().value(), search.limit().get().value());
+  }
+
+  private void narrowByWindows(PeakSearch search, Decision.Incomplete open) {
+    var whole =
+        new Budget(
+            certifier.trace(), question.budget().orElse(options.budget()), options.safePoint());
+    detector
+        .enclose(fit.query(), question.tolerance(), question.skew(), open, whole)
+        .ifPresent(search::narrow);
+  }
+
   /** The plan of the climb's last question: the proof of the peak, or the one left open. */
   List<String> explain() {
     PeakSearch search = new PeakSearch(this, question.query().modality());
@@ -130,48 +146,79 @@ final class PeakMeasurement implements PeakSearch.Engine {
     return lines;
   }
 
+  /** One end of the peak's interval, and what the checker has made of it. */
+  private record End(long value, Verdict claim) {}
+
   Verdict verdict() {
-    Query query = question.query();
-    PeakSearch search = new PeakSearch(this, query.modality());
+    PeakSearch search = new PeakSearch(this, question.query().modality());
     Optional<Decision.Incomplete> open = climb(search);
-    Optional<Verdict> neverPassed =
-        search
-            .limit()
-            .map(it -> confirm(query.passing(it.value()), Expectation.NEVER_HELD, it.evidence()));
+    Optional<PeakSearch.Limit> climbed = search.limit();
+    open.filter(_ -> !isNearEnough(search)).ifPresent(it -> narrowByWindows(search, it));
+    Optional<End> limit = search.limit().map(this::neverPassed);
+    Optional<End> proved = limit.filter(it -> !Certification.isPartial(it.claim));
+    boolean isMeasured = isNearEnough(search);
     // An incomplete peak claims only a bound. So does the witness of a peak that is never passed.
     boolean isBound =
-        open.isPresent()
-            || neverPassed
-                .filter(it -> options.certify() && !Certification.isPartial(it))
-                .isPresent();
-    Optional<Verdict> reached =
-        search
-            .best()
-            .map(
-                it ->
-                    confirm(
-                        isBound ? query.reachingItsLimit(it.value()) : query.reaching(it.value()),
-                        Expectation.HELD,
-                        it.evidence()))
-            .filter(it -> it.status().isDecided());
-    if (open.isEmpty() && reached.isPresent()) {
-      Verdict proof = neverPassed.orElseThrow();
-      Outcome.Witness witness = ((Outcome.Held) reached.get().outcome()).witness();
-      long value = search.best().orElseThrow().value();
-      Map<String, Json> evidence = new LinkedHashMap<>(proof.details());
-      evidence.keySet().retainAll(List.of(Certification.DETAIL, Verifier.PROOF));
-      if (reached.get().details().get(Verifier.BINDINGS) instanceof Json bindings) {
-        evidence.put(Verifier.BINDINGS, bindings);
-      }
-      return with(new Outcome.Measured(proof.outcome().method(), value, witness), evidence);
+        !isMeasured
+            || options.certify()
+                && proved.filter(it -> it.value == search.best().orElseThrow().value()).isPresent();
+    Optional<End> reached =
+        search.best().map(it -> reached(it, isBound)).filter(it -> it.claim.status().isDecided());
+    if (isMeasured && reached.isPresent()) {
+      return measured(reached.get(), limit.orElseThrow());
+    }
+    if (proved.isEmpty()
+        && climbed.isPresent()
+        && climbed.get().value() != limit.orElseThrow().value) {
+      proved = climbed.map(this::neverPassed).filter(it -> !Certification.isPartial(it.claim));
     }
     return incomplete(
         open.orElse(new Decision.Incomplete("search", "its witness was too costly to confirm", 0)),
-        search.best().filter(_ -> reached.isPresent()).map(PeakSearch.Reached::value),
-        search
-            .limit()
-            .filter(_ -> !Certification.isPartial(neverPassed.orElseThrow()))
-            .map(PeakSearch.Limit::value));
+        reached,
+        proved);
+  }
+
+  private End neverPassed(PeakSearch.Limit limit) {
+    Query claim = question.query().passing(limit.value());
+    return new End(limit.value(), confirm(claim, Expectation.NEVER_HELD, limit.evidence()));
+  }
+
+  private End reached(PeakSearch.Reached best, boolean isBound) {
+    Query query = question.query();
+    Query claim = isBound ? query.reachingItsLimit(best.value()) : query.reaching(best.value());
+    return new End(best.value(), confirm(claim, Expectation.HELD, best.evidence()));
+  }
+
+  private Verdict measured(End reached, End limit) {
+    Map<String, Json> details = new LinkedHashMap<>();
+    if (!question.tolerance().isNone()) {
+      details.put(Tolerance.KEY, new Json.Raw(question.tolerance().toString()));
+      details.putAll(bounds(Optional.of(reached), Optional.of(limit)));
+    }
+    copy(limit, details, Certification.DETAIL, Verifier.PROOF);
+    copy(reached, details, Verifier.BINDINGS);
+    return with(
+        new Outcome.Measured(limit.claim.outcome().method(), reached.value, witnessOf(reached)),
+        details);
+  }
+
+  private static Outcome.Witness witnessOf(End reached) {
+    return reached.claim.outcome().anyWitness().orElseThrow();
+  }
+
+  private static void copy(End from, Map<String, Json> details, String... keys) {
+    for (String key : keys) {
+      details.compute(key, (_, known) -> from.claim.details().getOrDefault(key, known));
+    }
+  }
+
+  private Map<String, Json> bounds(Optional<End> reached, Optional<End> limit) {
+    boolean highest = question.query().modality() == Modality.HIGHEST;
+    Map<String, Json> bounds = new LinkedHashMap<>();
+    (highest ? reached : limit)
+        .ifPresent(it -> bounds.put("at_least", new Json.Raw("" + it.value)));
+    (highest ? limit : reached).ifPresent(it -> bounds.put("at_most", new Json.Raw("" + it.value)));
+    return bounds;
   }
 
   private Verdict confirm(Query claim, Expectation expect, Decision evidence) {
@@ -179,18 +226,18 @@ final class PeakMeasurement implements PeakSearch.Engine {
     return checker.publish(asked, evidence, List.of(), budget(), options);
   }
 
-  private Verdict incomplete(
-      Decision.Incomplete open, Optional<Long> reached, Optional<Long> limit) {
+  /** Both ends have been confirmed in full, as far as that was asked for. */
+  private Verdict incomplete(Decision.Incomplete open, Optional<End> reached, Optional<End> limit) {
     long given = question.budget().orElse(options.budget());
     long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(given, Long.MAX_VALUE / 4));
-    boolean highest = question.query().modality() == Modality.HIGHEST;
-    Map<String, Json> bounds = new TreeMap<>();
-    (highest ? reached : limit).ifPresent(it -> bounds.put("at_least", new Json.Raw("" + it)));
-    (highest ? limit : reached).ifPresent(it -> bounds.put("at_most", new Json.Raw("" + it)));
+    Map<String, Json> details = bounds(reached, limit);
+    reached.ifPresent(it -> details.put(BoundWitness.KEY, new BoundWitness(witnessOf(it))));
+    reached.ifPresent(it -> copy(it, details, Certification.DETAIL, Verifier.BINDINGS));
+    limit.ifPresent(it -> copy(it, details, Certification.DETAIL, Verifier.PROOF));
     return with(
         new Outcome.Incomplete(
             open.method(), open.coverage(), Math.max(more, open.suggestedBudget())),
-        bounds);
+        details);
   }
 
   private Verdict with(Outcome outcome, Map<String, Json> details) {

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.Enclosure;
 import io.cutcheck.query.Modality;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -79,6 +80,15 @@ final class PeakSearch {
       }
     }
     return Optional.empty();
+  }
+
+  /** Takes whichever ends are better than the climb's. */
+  void narrow(Enclosure found) {
+    if (limit == null || rank(found.limit()) < rank(limit.value())) {
+      limit = new Limit(found.limit(), found.refutation());
+    }
+    boolean isBetter = best == null || rank(found.reached()) > rank(best.value());
+    reach(isBetter ? new Reached(found.reached(), found.witness()) : best, Long.MIN_VALUE);
   }
 
   private void reach(Reached next, long leastRank) {

@@ -40,12 +40,14 @@ final class VerdictText {
     return lines;
   }
 
-  /** The status, with a peak's value or with what is known of it. */
+  /** The status, with a peak's value and with its bounds. */
   static String status(Verdict verdict) {
     return verdict.status().word()
         + (verdict.outcome() instanceof Outcome.Measured peak
             ? " " + TextFormat.number(peak.value())
-            : bound(verdict, "at_least") + bound(verdict, "at_most"));
+            : "")
+        + bound(verdict, "at_least")
+        + bound(verdict, "at_most");
   }
 
   private static String bound(Verdict verdict, String key) {

@@ -55,13 +55,16 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query detect verify generate importer log testkit check view cli".split(" ")) {
+        "trace query maxsat detect verify generate importer log testkit check view cli"
+            .split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
     modules
         .layer("cluster")
         .definedBy("io.cutcheck.cluster..")
         .whereLayer("trace")
+        .mayNotAccessAnyLayer()
+        .whereLayer("maxsat")
         .mayNotAccessAnyLayer()
         .whereLayer("log")
         .mayNotAccessAnyLayer()
@@ -70,9 +73,9 @@ class ArchitectureTest {
         .whereLayer("query")
         .mayOnlyAccessLayers("trace")
         .whereLayer("detect")
-        .mayOnlyAccessLayers("trace", "query")
+        .mayOnlyAccessLayers("trace", "query", "maxsat")
         .whereLayer("verify")
-        .mayOnlyAccessLayers("trace", "query")
+        .mayOnlyAccessLayers("trace", "query", "maxsat")
         .whereLayer("generate")
         .mayOnlyAccessLayers("trace", "query")
         .whereLayer("testkit")

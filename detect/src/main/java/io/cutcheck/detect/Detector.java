@@ -1,5 +1,6 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.graph.EachBindingSolver;
 import io.cutcheck.detect.graph.GraphContext;
 import io.cutcheck.detect.graph.GraphSolver;
@@ -19,10 +20,12 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.PartSearch;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.window.WindowSolver;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
@@ -84,7 +87,10 @@ public final class Detector {
 
   public Decision decide(Query query, Budget budget, Workers workers) {
     if (!query.hasTabularForm()) {
-      return byRules(query, budget, workers);
+      Decision decision = byRules(query, budget, workers);
+      return query.modality() == Modality.POSSIBLY && decision instanceof Decision.Incomplete open
+          ? byWindows(query, open, budget)
+          : decision;
     }
     try (var parts = new PartSearch(workers)) {
       return GraphSolver.decide(query, contextOf(budget, parts));
@@ -149,6 +155,32 @@ public final class Detector {
 
   private Decision byRules(Query query, Budget budget, Workers workers) {
     return decisionOf(planner.plan(query, budget.planning()), query, budget, workers);
+  }
+
+  private Decision byWindows(Query query, Decision.Incomplete open, Budget budget) {
+    Enclosure found =
+        budget.forWindows(trace).remaining() == 0
+            ? null
+            : enclose(query, Tolerance.NONE, open, budget).orElse(null);
+    if (found == null || found.reached() != found.limit()) {
+      return open;
+    }
+    return found.reached() == 1 ? found.witness() : found.refutation();
+  }
+
+  /** For a {@code possibly} or a peak that the rules and the search have left open in this way. */
+  Optional<Enclosure> enclose(
+      Query query, Tolerance tolerance, Decision.Incomplete open, Budget budget) {
+    if (query.hasTabularForm() || open.suggestedBudget() == 0) {
+      return Optional.empty();
+    }
+    Meter preparing = budget.forWritingOut(trace);
+    Meter solving = budget.forWindows(trace);
+    Optional<Enclosure> found =
+        new WindowSolver(order, new Binder(trace, indexes), WindowSolver.FEW_EVENTS)
+            .enclose(query, tolerance, preparing, solving);
+    budget.chargeSearch(solving.used());
+    return found;
   }
 
   private static Decision.NeverHeld neverHeld(Plan plan, Derivation derivation) {

@@ -6,6 +6,7 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
@@ -49,6 +50,18 @@ public final class SkewAwareDetector {
   public Ascent climb(Query query, ClockSkew skew, Budget budget, Workers workers) {
     Ascent ascent = (ordersEvents(skew) ? under(skew) : unbounded).climb(query, budget, workers);
     return new Ascent(withoutTicks(ascent.decision()), ascent.summit());
+  }
+
+  /** For a peak whose climb has ended in this way. Empty if the windows can't take it. */
+  public Optional<Enclosure> enclose(
+      Query peak, Tolerance tolerance, ClockSkew skew, Decision.Incomplete open, Budget budget) {
+    int processes = trace.processNames().size();
+    return (ordersEvents(skew) ? under(skew) : unbounded)
+        .enclose(peak, tolerance, open, budget)
+        .map(
+            it ->
+                new Enclosure(
+                    Arrays.copyOf(it.cut(), processes), it.reached(), it.limit(), it.derivation()));
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */

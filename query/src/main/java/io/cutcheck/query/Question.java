@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * A named query with what a suite says about it.
  *
  * @param budget the search's limit in steps, where the suite gives one
+ * @param tolerance for a peak, how near to it is near enough
  * @param unset the variables and fields that a healthy run may lack, with their types
  * @param unseen the strings that a healthy run may lack
  * @param skew the nearest setting: the query's own, the command line's or the suite's
@@ -22,6 +23,7 @@ public record Question(
     Query query,
     Expectation expect,
     OptionalLong budget,
+    Tolerance tolerance,
     Map<String, UnsetType> unset,
     Set<String> unseen,
     ClockSkew skew,
@@ -66,6 +68,7 @@ public record Question(
         query,
         usual,
         OptionalLong.empty(),
+        Tolerance.NONE,
         Map.of(),
         Set.of(),
         ClockSkew.UNSTATED,
@@ -82,19 +85,24 @@ public record Question(
   }
 
   public Question withQuery(Query newQuery) {
-    return new Question(name, newQuery, expect, budget, unset, unseen, skew, notes);
+    return new Question(name, newQuery, expect, budget, tolerance, unset, unseen, skew, notes);
   }
 
   public Question withExpect(Expectation newExpect) {
-    return new Question(name, query, newExpect, budget, unset, unseen, skew, notes);
+    return new Question(name, query, newExpect, budget, tolerance, unset, unseen, skew, notes);
   }
 
   public Question withBudget(long steps) {
-    return new Question(name, query, expect, OptionalLong.of(steps), unset, unseen, skew, notes);
+    return new Question(
+        name, query, expect, OptionalLong.of(steps), tolerance, unset, unseen, skew, notes);
+  }
+
+  public Question withTolerance(Tolerance share) {
+    return new Question(name, query, expect, budget, share, unset, unseen, skew, notes);
   }
 
   public Question withUnset(Map<String, UnsetType> newUnset) {
-    return new Question(name, query, expect, budget, newUnset, unseen, skew, notes);
+    return new Question(name, query, expect, budget, tolerance, newUnset, unseen, skew, notes);
   }
 
   /** As it is asked of this run, whose own bound on skew counts where no other is set. */
@@ -103,18 +111,18 @@ public record Question(
   }
 
   public Question withSkew(ClockSkew newSkew) {
-    return new Question(name, query, expect, budget, unset, unseen, newSkew, notes);
+    return new Question(name, query, expect, budget, tolerance, unset, unseen, newSkew, notes);
   }
 
   public Question withUnseen(Set<String> strings) {
-    return new Question(name, query, expect, budget, unset, strings, skew, notes);
+    return new Question(name, query, expect, budget, tolerance, unset, strings, skew, notes);
   }
 
   /** For a suite that keeps only some of its questions. */
   Question followingOnly(Set<String> kept) {
     List<String> leaders = Lists.filter(notes.followsFrom, kept::contains);
     var fewer = new Notes(notes.description, notes.owner, notes.failsOn, notes.cause, leaders);
-    return new Question(name, query, expect, budget, unset, unseen, skew, fewer);
+    return new Question(name, query, expect, budget, tolerance, unset, unseen, skew, fewer);
   }
 
   /**

@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
 record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   private static final List<String> KEYS =
       List.of(
-          "query expect budget unset unseen skew description owner fails_on cause follows_from"
+          ("query expect budget tolerance unset unseen skew description owner fails_on cause"
+                  + " follows_from")
               .split(" "));
 
   /** Every verdict carries them. */
@@ -75,7 +76,15 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
       unseen.addAll(strings("unseen"));
     }
     return new Question(
-        name, query, expect(query), budget(), unset, unseen, ClockSkew.UNSTATED, notes(query));
+        name,
+        query,
+        expect(query),
+        budget(),
+        tolerance(query),
+        unset,
+        unseen,
+        ClockSkew.UNSTATED,
+        notes(query));
   }
 
   /** The nearest setting: the table's, the command line's or its file's. */
@@ -112,6 +121,18 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
         steps == null || steps instanceof Long count && count >= 0,
         "budget must be a number of steps, such as 100_000_000");
     return steps == null ? OptionalLong.empty() : OptionalLong.of((Long) steps);
+  }
+
+  private Tolerance tolerance(Query query) throws SuiteError {
+    Object share = keys.get(Tolerance.KEY);
+    if (share == null) {
+      return Tolerance.NONE;
+    }
+    require(query.modality().isPeak(), "only \"highest\" and \"lowest\" can have a tolerance");
+    Optional<Tolerance> tolerance =
+        Tolerance.parse(share instanceof Number ? share.toString() : "");
+    require(tolerance.isPresent(), "tolerance must be a share from 0 to 1, such as 0.05");
+    return tolerance.orElseThrow();
   }
 
   private Question.Notes notes(Query query) throws SuiteError {

@@ -65,6 +65,9 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
       set(toml, "unseen", question.unseen().stream().sorted().toList());
     }
     question.budget().ifPresent(steps -> set(toml, "budget", steps));
+    if (!question.tolerance().isNone()) {
+      set(toml, Tolerance.KEY, question.tolerance());
+    }
     if (question.skew().isStated()) {
       toml.append("skew = " + question.skew().toToml() + "\n");
     }

@@ -140,7 +140,13 @@ final class VerdictJson {
   static Verdict read(JsonReader json) throws IOException {
     VerdictJson keys = new VerdictJson();
     json.object(key -> keys.readKey(key, json));
-    if (keys.witness != null && keys.status != Status.HELD && keys.value == null
+    boolean isOpenPeak =
+        keys.status == Status.INCOMPLETE
+            && (keys.details.containsKey("at_least") || keys.details.containsKey("at_most"));
+    if (!isOpenPeak) {
+      keys.details.remove(BoundWitness.KEY);
+    }
+    if (keys.witness != null && keys.status != Status.HELD && keys.value == null && !isOpenPeak
         || keys.schedule != null && keys.status != Status.AVOIDABLE) {
       throw json.error("a verdict has the witness or schedule of another status");
     }
@@ -217,6 +223,7 @@ final class VerdictJson {
               witness.states(),
               Optional.ofNullable(failingKey),
               Optional.ofNullable(replay));
+      details.put(BoundWitness.KEY, new BoundWitness(witness));
     }
   }
 

@@ -1,8 +1,11 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.BoundWitness;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
+import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Proof;
@@ -21,75 +24,116 @@ record PeakCheck(Verifier verifier, Question peak) {
     return BOUNDS.stream().anyMatch(verdict.details()::containsKey);
   }
 
-  /** Whether the value is within its bounds, which are integers. */
-  static boolean allows(Verdict verdict, long value) {
-    return verdict.text(AT_LEAST).map(Long::parseLong).orElse(value) <= value
-        && verdict.text(AT_MOST).map(Long::parseLong).orElse(value) >= value;
+  /** Whether all that the two verdicts say of one peak can be true. */
+  static boolean agree(Verdict one, Verdict other) {
+    return Math.max(end(one, AT_LEAST, Long.MIN_VALUE), end(other, AT_LEAST, Long.MIN_VALUE))
+        <= Math.min(end(one, AT_MOST, Long.MAX_VALUE), end(other, AT_MOST, Long.MAX_VALUE));
+  }
+
+  private static long end(Verdict verdict, String key, long unbounded) {
+    return bound(verdict, key)
+        .orElse(verdict.outcome() instanceof Outcome.Measured it ? it.value() : unbounded);
+  }
+
+  /**
+   * The value that a measured peak claims never to pass. Empty if its bounds don't allow that
+   * status.
+   */
+  private Optional<Long> limitOf(Verdict verdict, long value) {
+    Optional<Tolerance> tolerance = Tolerance.in(verdict).filter(it -> !it.isNone());
+    if (tolerance.isEmpty()) {
+      return Optional.of(value).filter(_ -> !hasBounds(verdict));
+    }
+    boolean highest = peak.query().modality() == Modality.HIGHEST;
+    return bound(verdict, highest ? AT_MOST : AT_LEAST)
+        .filter(_ -> bound(verdict, highest ? AT_LEAST : AT_MOST).equals(Optional.of(value)))
+        .filter(
+            limit ->
+                (highest ? limit >= value : limit <= value)
+                    && tolerance.get().allows(value, limit));
+  }
+
+  private static Optional<Long> bound(Verdict verdict, String key) {
+    try {
+      return Optional.ofNullable(verdict.details().get(key)).map(it -> Long.valueOf(it.toJson()));
+    } catch (NumberFormatException _) {
+      return Optional.empty();
+    }
   }
 
   Finding of(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {
     if (verdict.outcome() instanceof Outcome.Measured it) {
-      return hasBounds(verdict)
-          ? Finding.refused("it is measured, but has the bounds of an incomplete peak")
-          : measured(it, proof, hints);
+      return limitOf(verdict, it.value())
+          .map(limit -> measured(it, limit, proof, hints))
+          .orElse(Finding.refused("it is measured, but has the bounds of an incomplete peak"));
     }
-    return bounds(verdict);
+    return bounds(verdict, proof, hints);
   }
 
-  /** A peak is two claims: its value is reached at the witness, and is passed at no cut. */
-  private Finding measured(Outcome.Measured outcome, Optional<Proof> proof, List<Binding> hints) {
-    Finding neverPassed = neverPassed(outcome.value(), proof);
+  /**
+   * A peak is two claims: its value is reached at the witness, and its limit is passed at no cut.
+   */
+  private Finding measured(
+      Outcome.Measured outcome, long limit, Optional<Proof> proof, List<Binding> hints) {
+    Finding neverPassed = neverPassed(limit, proof);
+    boolean isExact = limit == outcome.value();
     Finding reached =
-        verifier.verify(
-            peak.withQuery(
-                neverPassed.level() == Finding.Level.IN_FULL
-                    ? peak.query().reachingItsLimit(outcome.value())
-                    : peak.query().reaching(outcome.value())),
-            new Outcome.Held(outcome.method(), outcome.witness()),
-            Optional.empty(),
+        isTrueAt(
+            neverPassed.level() == Finding.Level.IN_FULL && isExact
+                ? peak.query().reachingItsLimit(outcome.value())
+                : peak.query().reaching(outcome.value()),
+            outcome.witness(),
             hints);
     if (reached.level() != Finding.Level.IN_FULL) {
       return about("that it reaches " + outcome.value(), reached);
     }
-
     return neverPassed.level() == Finding.Level.IN_FULL
-        ? Finding.inFull("it is " + outcome.value() + " at its witness, and beyond that at no cut")
-        : about("that it never passes " + outcome.value(), neverPassed);
+        ? Finding.inFull(
+            "it is %s at its witness, and beyond %s at no cut"
+                .formatted(outcome.value(), isExact ? "that" : limit))
+        : about("that it never passes " + limit, neverPassed);
   }
 
-  /** The bounds of an incomplete peak come without evidence, so the checker tries them unaided. */
-  private Finding bounds(Verdict verdict) {
+  private Finding isTrueAt(Query claim, Outcome.Witness witness, List<Binding> hints) {
+    return verifier.verify(
+        peak.withQuery(claim), new Outcome.Held("", witness), Optional.empty(), hints);
+  }
+
+  /** A bound of an incomplete peak that comes without evidence is tried unaided. */
+  private Finding bounds(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {
     boolean highest = peak.query().modality() == Modality.HIGHEST;
     List<String> notes = new ArrayList<>(List.of("it is " + verdict.status().word()));
     for (String key : BOUNDS.stream().filter(verdict.details()::containsKey).toList()) {
-      long bound;
-      try {
-        bound = Long.parseLong(verdict.text(key).orElse(""));
-      } catch (NumberFormatException _) {
+      Long bound = bound(verdict, key).orElse(null);
+      if (bound == null) {
         return Finding.refused(key + " is no integer");
       }
-      Optional<Boolean> isTrue =
-          key.equals(AT_LEAST) == highest
-              ? isReached(bound, highest)
-              : isPassed(bound).map(passed -> !passed);
+      Optional<Boolean> isTrue;
+      if (key.equals(AT_LEAST) != highest) {
+        isTrue = isShown(neverPassed(bound, proof));
+      } else if (verdict.details().get(BoundWitness.KEY) instanceof BoundWitness(var cut)) {
+        isTrue = isShown(isTrueAt(peak.query().reachingItsLimit(bound), cut, hints));
+      } else {
+        isTrue = isReached(bound, highest);
+      }
       if (!isTrue.orElse(true)) {
-        return Finding.refused(key + " = " + bound + " is false");
+        return Finding.refused(key + " = " + bound + " is false, or its evidence is");
       }
       notes.add(key + " = " + bound + (isTrue.isPresent() ? " is true" : " is taken on trust"));
     }
     return Finding.unconfirmed(String.join("; ", notes));
   }
 
+  /** With no proof to fault, a refusal means a cut beyond the value before it. */
   private Optional<Boolean> isReached(long value, boolean highest) {
     return value == (highest ? Long.MIN_VALUE : Long.MAX_VALUE)
         ? Optional.of(true)
-        : isPassed(highest ? value - 1 : value + 1);
+        : isShown(neverPassed(highest ? value - 1 : value + 1, Optional.empty())).map(it -> !it);
   }
 
-  /** Empty if the checker can't tell. With no proof to fault, a refusal means a cut beyond it. */
-  private Optional<Boolean> isPassed(long value) {
-    Finding never = neverPassed(value, Optional.empty());
-    return never.isOpen() ? Optional.empty() : Optional.of(never.isRefused());
+  /** Empty if the checker can't tell. */
+  private static Optional<Boolean> isShown(Finding claim) {
+    return claim.isOpen() ? Optional.empty() : Optional.of(!claim.isRefused());
   }
 
   private Finding neverPassed(long value, Optional<Proof> proof) {

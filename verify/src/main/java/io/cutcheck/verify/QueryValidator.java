@@ -9,6 +9,7 @@ import io.cutcheck.query.Span;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
@@ -132,7 +133,9 @@ final class QueryValidator {
   }
 
   private static Question shownBy(Verdict verdict) {
-    Question bare = Question.of(verdict.name(), Queries.parse(verdict.expanded()));
+    Question bare =
+        Question.of(verdict.name(), Queries.parse(verdict.expanded()))
+            .withTolerance(Tolerance.in(verdict).orElse(Tolerance.NONE));
     try {
       return DeclaredAbsences.in(verdict).appliedTo(bare);
     } catch (IOException e) {
@@ -162,6 +165,10 @@ final class QueryValidator {
       return Optional.of(
           "it is for skew = %s, but the suite asks with %s (if check was given --skew, repeat it)"
               .formatted(verdict.skew(), question.skew()));
+    }
+    if (verdict.details().containsKey(Tolerance.KEY)
+        && !Tolerance.in(verdict).equals(Optional.of(question.tolerance()))) {
+      return Optional.of("its tolerance is not the suite's, which is " + question.tolerance());
     }
     if (question.expect() != verdict.expect()) {
       return Optional.of(

@@ -71,10 +71,8 @@ record SecondOpinion(ReportVerifier.Engine engine, Function<Verdict, Finding> ch
   }
 
   private static boolean contradicts(Verdict again, Verdict verdict) {
-    if (again.outcome() instanceof Outcome.Measured peak) {
-      return verdict.outcome() instanceof Outcome.Measured claimed
-          ? claimed.value() != peak.value()
-          : !PeakCheck.allows(verdict, peak.value());
+    if (again.outcome() instanceof Outcome.Measured) {
+      return !PeakCheck.agree(again, verdict);
     }
     return again.status().isDecided() && again.status() != verdict.status();
   }

@@ -20,6 +20,17 @@ public final class EngineLimits {
 
   public static final long LAST_RESORT_STEPS_PER_EVENT = 500;
 
+  /**
+   * Where the search gives up, windows get so many times the budget, but no more than so many steps
+   * for each event.
+   */
+  public static final int WINDOW_BUDGETS = 16;
+
+  public static final long WINDOW_STEPS_PER_EVENT = 50_000;
+
+  /** On a shorter run they would get too few steps to do what the search could not. */
+  public static final int LEAST_EVENTS_FOR_WINDOWS = 10_000;
+
   /** So that a limit in passes leaves room for a formula's own costs on a short run. */
   public static final int LEAST_STEPS_PER_PASS = 100_000;
 
@@ -105,6 +116,9 @@ public final class EngineLimits {
   // Memory. These count what is built, never the heap, so they are reached alike on every machine.
 
   public static final long FORMULA_WORDS = 32L << 20;
+
+  /** The inputs of the gates of one window, at about 50 bytes each. */
+  public static final long WINDOW_INPUTS = 2_000_000;
 
   public static final int CACHED_AGGREGATES = 1 << 20;
 

@@ -53,6 +53,22 @@ public final class Budget {
     return planning;
   }
 
+  /** A meter for writing a question out once more, when planning may have spent its own. */
+  public Meter forWritingOut(Trace trace) {
+    return planning.forOtherThread(freeSteps(trace));
+  }
+
+  /** A meter for the windows, which come after the search has spent the budget. */
+  public Meter forWindows(Trace trace) {
+    int events = trace.events().count();
+    long most =
+        events < EngineLimits.LEAST_EVENTS_FOR_WINDOWS
+            ? 0
+            : EngineLimits.WINDOW_STEPS_PER_EVENT * events;
+    return planning.forOtherThread(
+        Math.min(most, EngineLimits.WINDOW_BUDGETS * Math.min(steps, most)));
+  }
+
   /** Whether planning ran out of steps that a larger budget would have paid for. */
   public boolean stoppedPlanning() {
     return planning.remaining() == 0 && steps < MOST_PAID_FOR_PLANNING;

@@ -87,6 +87,15 @@ public sealed interface Derivation {
   record Boxes(Derivation rest) implements Derivation {}
 
   /**
+   * Splitting at these events leaves windows that bounds or a solver refute. It is the only step of
+   * its derivation.
+   *
+   * @param widest the most open events of a window that the engine gave to the solver
+   * @param steps what all windows cost the engine
+   */
+  record SolvedWindows(int[] splits, int widest, long steps) implements Derivation {}
+
+  /**
    * The regular conjuncts tie events together. Some disjuncts of the others are false once the
    * values that change together are read from one process.
    */

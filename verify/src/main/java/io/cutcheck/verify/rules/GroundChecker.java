@@ -9,6 +9,7 @@ import io.cutcheck.verify.ground.Grounding;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.solved.Tiling;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import java.util.Arrays;
@@ -35,6 +36,10 @@ public final class GroundChecker {
 
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
+    if (derivation instanceof Derivation.SolvedWindows step) {
+      return Tiling.trueCut(ground(predicate, step, meter), windowCache.whole(), step, meter)
+          .map(this::withoutTicks);
+    }
     return refutations(new LinearForms(order.run(), meter), derivation, meter)
         .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
         .map(this::withoutTicks);
@@ -84,6 +89,7 @@ public final class GroundChecker {
 
   private static boolean needsOnlyBounds(Derivation step) {
     return switch (step) {
+      case Derivation.SolvedWindows _ -> true;
       case Derivation.Boxes it -> Derivation.BOUNDS.equals(it.rest());
       case Derivation.Lockstep it ->
           Derivation.BOUNDS.equals(it.rest()) || needsOnlyBounds(it.rest());

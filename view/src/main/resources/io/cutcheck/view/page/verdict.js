@@ -21,6 +21,10 @@ function sentences(verdict) {
     case 'never_held':
       return [`False at every consistent cut: ${verdict.coverage}`];
     case 'measured':
+      if (verdict.tolerance) {
+        return [`It is ${number(verdict.value)} at the cut that is drawn below. The peak is at least`
+          + ` ${number(verdict.at_least)} and at most ${number(verdict.at_most)}, which is within its tolerance.`];
+      }
       return [`It is ${number(verdict.value)} at the cut that is drawn below, and goes beyond that at no consistent cut.`];
     case 'avoidable':
       return [`${verdict.bindings ? `For ${verdict.bindings.map(({ name, value }) => `${name} = ${value}`).join(' and ')}, some` : 'Some'}`

@@ -1,0 +1,86 @@
+package io.cutcheck.verify.solved;
+
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.limits.InvalidStep;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.order.SettledEvents;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.Restriction;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Optional;
+
+/**
+ * Divides the cuts into windows, and closes each by bounds or by a {@link WindowCheck}. Each split
+ * is into the cuts that have an event and those that lack it. So the windows cover all cuts
+ * whichever events the proof names, and those only affect the cost.
+ */
+public final class Tiling {
+  /** The splits from {@code from} up to {@code to} are still to be made in it. */
+  private record Tile(GroundTerm condition, CutInterval cuts, int from, int to) {}
+
+  private final Derivation.SolvedWindows step;
+  private final Meter meter;
+  private final Deque<Tile> open = new ArrayDeque<>();
+
+  private Tiling(Derivation.SolvedWindows step, Meter meter) {
+    this.step = step;
+    this.meter = meter;
+  }
+
+  /** A cut at which the condition is true, or nothing if there is none. */
+  public static Optional<int[]> trueCut(
+      GroundTerm condition, CutInterval cuts, Derivation.SolvedWindows step, Meter meter) {
+    if (!Arrays.stream(step.splits()).allMatch(cuts.order()::isEvent)) {
+      throw new InvalidStep("a window begins at an event that the run does not have");
+    }
+    var tiling = new Tiling(step, meter);
+    tiling.open.push(new Tile(condition, cuts, 0, step.splits().length));
+    Optional<int[]> found = Optional.empty();
+    while (found.isEmpty() && !tiling.open.isEmpty()) {
+      found = tiling.closeOrSplit(tiling.open.pop());
+    }
+    return found;
+  }
+
+  private Optional<int[]> closeOrSplit(Tile given) {
+    CutInterval cuts = given.cuts;
+    var settled = new SettledEvents.Between(cuts.run(), cuts.lower(), cuts.upper());
+    GroundTerm condition = Restriction.of(given.condition, cuts.run(), settled, null, meter);
+    if (condition instanceof GroundTerm.Constant(long value)) {
+      return value == 0 ? Optional.empty() : Optional.of(cuts.lower());
+    }
+    var tile = new Tile(condition, cuts, given.from, given.to);
+    if (tile.from == tile.to && cuts.width() <= step.widest()) {
+      try {
+        return WindowCheck.trueCut(condition, cuts, meter);
+      } catch (Gates.Overfull _) {
+        // Its halves may fit.
+      }
+    }
+    split(tile);
+    return Optional.empty();
+  }
+
+  private void split(Tile tile) {
+    int middle = (tile.from + tile.to) >>> 1;
+    int event = tile.from < tile.to ? step.splits()[middle] : middleOfWidestProcess(tile.cuts);
+    int next = Math.min(middle + 1, tile.to);
+    tile.cuts
+        .with(meter, event)
+        .ifPresent(it -> open.push(new Tile(tile.condition, it, next, tile.to)));
+    tile.cuts
+        .without(meter, event)
+        .ifPresent(it -> open.push(new Tile(tile.condition, it, tile.from, middle)));
+  }
+
+  private static int middleOfWidestProcess(CutInterval cuts) {
+    int widest = 0;
+    for (int process = 1; process < cuts.lower().length; process++) {
+      widest = cuts.width(process) > cuts.width(widest) ? process : widest;
+    }
+    return cuts.order().first(widest) + cuts.lower()[widest] + cuts.width(widest) / 2;
+  }
+}

@@ -1,0 +1,80 @@
+package io.cutcheck.verify.solved;
+
+import io.cutcheck.maxsat.Instance;
+import io.cutcheck.maxsat.Maximiser;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.order.CutInterval;
+import io.cutcheck.verify.term.GroundTerm;
+import io.cutcheck.verify.term.GroundTerm.Threshold;
+import io.cutcheck.verify.term.Restriction;
+import java.util.Comparator;
+import java.util.Optional;
+
+/** Encodes one window, has it solved, and believes only a replayed proof or an evaluated cut. */
+final class WindowCheck {
+  private static final int STEPS_PER_SOLVER_STEP = 8;
+
+  private WindowCheck() {}
+
+  /**
+   * A cut of the window at which the condition is true, or nothing if there is none.
+   *
+   * @throws Gates.Overfull if the window is too large
+   */
+  static Optional<int[]> trueCut(GroundTerm condition, CutInterval window, Meter meter) {
+    var gates = new Gates(meter);
+    var events = new WindowEvents(window, gates);
+    var terms = new TermEncoding(gates, events);
+    GroundTerm widest =
+        condition.conjuncts().stream()
+            .max(Comparator.comparingInt(WindowCheck::addends))
+            .orElseThrow();
+    var objective = new WeightedLiterals();
+    long level = 0;
+    for (GroundTerm conjunct : condition.conjuncts()) {
+      if (conjunct == widest && addends(widest) > 2 && conjunct instanceof Threshold it) {
+        objective = new WeightedLiterals();
+        terms.add(it.term(), it.reached() ? 1 : -1, Gates.TRUE, objective);
+        level = it.reached() ? it.bound() : Math.subtractExact(1, it.bound());
+      } else {
+        gates.clause(terms.atLeast(conjunct, 1));
+      }
+    }
+    events.addOrder();
+    Instance instance = gates.instance(objective.literals());
+    long wanted = Math.subtractExact(level, objective.constant());
+    var replay = new BoundReplay(instance, meter);
+    Maximiser.Result result =
+        Maximiser.solve(
+            instance,
+            wanted,
+            Long.MAX_VALUE,
+            replay,
+            steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
+    if (replay.excludes(wanted)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        result
+            .best()
+            .flatMap(it -> window.with(meter, events.in(it)))
+            .map(CutInterval::lower)
+            .filter(cut -> Restriction.of(condition, window.run(), cut, cut, meter).min() > 0)
+            .orElseThrow(
+                () -> new CheckerLimitReached("the solver gave neither a proof nor a cut")));
+  }
+
+  private static int addends(GroundTerm conjunct) {
+    if (!(conjunct instanceof Threshold it)) {
+      return 0;
+    }
+    return it.term() instanceof GroundTerm.Sum sum
+        ? sum.operands().stream().mapToInt(WindowCheck::sizeOf).sum()
+        : sizeOf(it.term());
+  }
+
+  private static int sizeOf(GroundTerm addend) {
+    return addend instanceof GroundTerm.Traffic it ? it.messages().length : 1;
+  }
+}
