@@ -23,7 +23,9 @@ import java.util.regex.Pattern;
 public final class OtherFiles {
   /** It may be escaped within a string, and have quotes, spacing or colours before its colon. */
   private static final Pattern KEY =
-      Pattern.compile("\"(init|set|send|recv)\\\\{0,15}\"(?:[\\s\"]|\\e\\[[\\d;]{0,12}m){0,64}+:");
+      Pattern.compile(
+          "(?:\"|\\\\u0022)(init|set|send|recv)\\\\{0,15}(?:\"|(?<=\\\\)u0022)"
+              + "(?:[\\s\"]|\\e\\[[\\d;]{0,12}m){0,64}+:");
 
   /** Searching for these spares most text the pattern, which is several times slower. */
   private static final List<String> KEY_ENDS =

@@ -63,6 +63,7 @@ class OtherFilesTest {
         arguments(
             "b.late.gz", compressed("gz", bytes("starting up, wait\n".repeat(300_000) + TEXT))),
         arguments("b.journal", escapedIn("{\"_PID\":\"7\",\"MESSAGE\":\"$0\"}")),
+        arguments("b.dotnet", bytes("{\"Message\":\"{\\u0022set\\u0022:{}}\"}")),
         arguments("b.logfmt", escapedIn("level=info msg=\"$0\" node=b")),
         arguments("b.nested", bytes(TEXT.replaceAll(".+", "{\"host\":\"b\",\"event\":$0}"))),
         arguments("b.keyed", bytes(TEXT.replaceAll("(?m)^\\{", "{\"host\":\"b\","))),
