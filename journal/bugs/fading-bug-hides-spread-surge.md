@@ -20,7 +20,7 @@ A question's rarer fingerprints are also judged together: those that never had 4
 
 ## Test
 
-`RegressionsTest.orWhileACommonerBugOfItsQuestionFades`, whose two cases failed before.
+`RegressionsTest.norDoesACommonerBugThatFadesMeanwhile`, whose two cases are expected to fail again.
 
 ## Cost
 

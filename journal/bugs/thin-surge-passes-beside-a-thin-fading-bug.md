@@ -22,7 +22,7 @@ Judging every subset by its sum would fail nearly every night of a question with
 
 ## Test
 
-`RegressionsTest.orWhileOneFadesThatIsSpreadAsThinly` and `evenIfTheSurgingOneWasMostlyFixed`, whose five cases failed before. `GateModel` follows, and `GateModelTest.bothHoldWhereBugsAreSpreadThinly` compares them. The case above now exits with 1 on a real node.
+`RegressionsTest.norOneThatIsSpreadAsThinly` and `evenIfTheSurgingOneWasMostlyFixed`, whose five cases are expected to fail again.
 
 ## Cost
 

@@ -33,6 +33,8 @@ final class LineBugs {
       if (number > line.checkpoint().night()) {
         resolve(line.resolutions(), number - 1);
         OlderNights.withholdDoubtful(night, rates, this, known);
+        OlderNights.reopened(night, rates, this)
+            .forEach(bug -> records.put(bug, record(bug).closed(State.ABSENT)));
         rates.bugs().forEach(bug -> records.computeIfAbsent(bug, BugRecord::unreported));
         long at = number;
         records.replaceAll((bug, it) -> rates.asks(bug) ? after(it, at, rates) : it);

@@ -139,6 +139,6 @@ class MonthsOfNightsTest {
 
   private static long[] seeds() {
     long first = Long.getLong("seed", 1);
-    return LongStream.range(first, first + Integer.getInteger("projects", 2)).toArray();
+    return LongStream.range(first, first + Integer.getInteger("projects", 4)).toArray();
   }
 }

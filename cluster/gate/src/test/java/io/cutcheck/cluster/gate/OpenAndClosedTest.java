@@ -212,13 +212,36 @@ class OpenAndClosedTest {
 
   @Test
   void nightsOfTheLastReleaseCloseABugAsSoonAsTheyDid() throws Exception {
-    for (int[] failing : new int[][] {{8, 0, 1}, {0, 0, 0}}) {
-      String batch = batch(MAIN, 20, 20, failing);
-      Night night = played.batches.digests().report(batch, "s", MAIN, 0, "").night();
-      played.catalog.execute(new RecordNight(played.now(), "s", night, List.of(), null));
-    }
+    olderNight(20, 8, 0, 1);
+    olderNight(20);
 
     assertThat(List.of(gate(PULL, 20, 1), gate(PULL, 20, 0, 0, 1))).containsOnly(1);
+  }
+
+  @Test
+  void alsoARareOneThatHadSurged() throws Exception {
+    for (int night = 0; night < 20; night++) {
+      olderNight(60, 1);
+    }
+    olderNight(60, 30);
+    olderNight(60);
+
+    assertThat(gate(PULL, 60, 30)).isOne();
+  }
+
+  @Test
+  void andOneWhoseWaysWereEachTooRareToTell() throws Exception {
+    int[] tenWays = IntStream.generate(() -> 1).limit(10).toArray();
+    olderNight(60, tenWays);
+    olderNight(60);
+
+    assertThat(gate(PULL, 60, tenWays)).isOne();
+  }
+
+  private void olderNight(int runs, int... failing) throws Exception {
+    String batch = batch(MAIN, runs, runs, failing);
+    Night night = played.batches.digests().report(batch, "s", MAIN, 0, "").night();
+    played.catalog.execute(new RecordNight(played.now(), "s", night, List.of(), null));
   }
 
   private Issue.Allowance allowance(String batch) throws Exception {

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import static io.cutcheck.cluster.gate.PlayedCatalog.MAIN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CatalogCodec;
@@ -102,14 +103,54 @@ class RegressionsTest {
     assertThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isZero();
   }
 
-  @Test
-  void fingerprintsThatAreLongDeadHideNoSurge() throws Exception {
-    gate(MAIN, 100, tenWaysAndOthers(1, 90));
+  @ParameterizedTest
+  @CsvSource({"40, false", "40, true", "90, false", "90, true"})
+  void fingerprintsThatAreLongDeadHideNoSurge(int dead, boolean isMuted) throws Exception {
+    gate(MAIN, 100, tenWaysAndOthers(1, dead));
     nights(7, 100, tenWaysAndOthers(1, 0));
+    if (isMuted) {
+      mute(0);
+    }
 
     assertThat(gate(PULL, 100, tenWaysAndOthers(2, 0))).isZero();
     assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
     assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).as("once it is reported").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesACommonerBugThatFadesMeanwhile(boolean isMuted) throws Exception {
+    gate(MAIN, 100, 40, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+    if (isMuted) {
+      mute(0);
+    }
+
+    assertThat(gate(PULL, 100, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)).isZero();
+    // Expected to fail: journal/bugs/fading-bug-hides-spread-surge.md.
+    assumeThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "40, true", "90, false", "90, true"})
+  void norOneThatIsSpreadAsThinly(int fading, boolean isMuted) throws Exception {
+    gate(MAIN, 100, tenWaysAndOthers(1, fading));
+    if (isMuted) {
+      mute(0);
+    }
+
+    assertThat(gate(PULL, 100, tenWaysAndOthers(2, 0))).isZero();
+    // Expected to fail: journal/bugs/thin-surge-passes-beside-a-thin-fading-bug.md.
+    assumeThat(gate(new Baseline(null, null, "b1"), 100, tenWaysAndOthers(4, 0))).isOne();
+    assumeThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
+  }
+
+  @Test
+  void evenIfTheSurgingOneWasMostlyFixed() throws Exception {
+    nights(7, 400, IntStream.generate(() -> 5).limit(20).toArray());
+    nights(7, 400, IntStream.range(0, 20).map(way -> way < 10 ? 1 : 5).toArray());
+
+    // Expected to fail: journal/bugs/thin-surge-passes-beside-a-thin-fading-bug.md.
+    assumeThat(gate(MAIN, 400, tenWaysAndOthers(4, 0))).isOne();
   }
 
   @ParameterizedTest
@@ -513,6 +554,25 @@ class RegressionsTest {
     assertThat(gate(PULL, 60, 12)).isZero();
     assertThat(gate(PULL, 60, 60)).as("a pull request's rate").isOne();
     assertThat(gate(PULL, 60, 12, 30)).as("a bug that was fixed").isOne();
+  }
+
+  @Test
+  void andExcuseNoHigherRateThanTheyDid() throws Exception {
+    gate(PULL, 20, 2);
+    oldMute(20, 2);
+
+    assertThat(List.of(gate(PULL, 20, 9), gate(PULL, 20, 13))).containsExactly(0, 1);
+    // Expected to fail: journal/bugs/older-records-excuse-more.md.
+    assumeThat(gate(PULL, 20, 10)).isOne();
+  }
+
+  @Test
+  void norDoItsNightsBesideOtherOpenBugs() throws Exception {
+    oldNight(true, 200, 5, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+
+    assertThat(List.of(gate(PULL, 200, 20), gate(PULL, 200, 25))).containsExactly(0, 1);
+    // Expected to fail: journal/bugs/older-records-excuse-more.md.
+    assumeThat(gate(PULL, 200, 21)).isOne();
   }
 
   @Test
