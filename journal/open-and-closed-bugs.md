@@ -18,7 +18,7 @@ no bound followed from it, and a new user could not predict its answer from 2,80
 | an absence is tested without the run that opened the bug | with it, any bug that was seen once would be closed in the end, however rare |
 | only a whole night resets an allowance | [a shard of three failing runs](bugs/mute-takes-a-shards-rate.md) would else set it to 100% |
 | `--resolve` unmutes | the mute would excuse the return |
-| older nights close a bug at 3.1's chance, and are not converted | their rows lack only what they closed. With the new level they would excuse returns that 3.1 caught |
+| older nights close a bug at 3.1's chance, and are not converted | their rows lack only what they closed. With the new level they would excuse returns that 3.1 caught, and [they still excuse some](bugs/older-records-excuse-more.md) |
 
 ## Dividing the level
 
@@ -38,7 +38,7 @@ A bug has its first rate for seven nights of 200 runs, and then a pull request h
 | 1% returns after 3 | 200 | 56% | 33% | 49% | 0% | 9% |
 | 1% returns after 10 | 200 | | | 87% | 62% | 85% |
 
-The sixth row is what the tests for thin surges bought. They are gone, and with them the fixes for a [fading bug](bugs/fading-bug-hides-spread-surge.md) and a [thin fading bug](bugs/thin-surge-passes-beside-a-thin-fading-bug.md): such a surge shows only once the other bug has been low for some nights.
+The sixth row is what the tests for thin surges bought. They are gone, and with them the fixes for a [fading bug](bugs/fading-bug-hides-spread-surge.md) and a [thin fading bug](bugs/thin-surge-passes-beside-a-thin-fading-bug.md): such a surge may never show, unless the other bug was low for some nights before it.
 
 ## Simulated months
 
@@ -65,7 +65,7 @@ With 200 fingerprints, in one question or in twenty, 1 or 2 of 1,080 gates faile
 
 ## Tests that changed
 
-`GateModel` is again the rule written plainly, by the author of the gate, so it shows slips but no mistake that both share. Nobody else has checked these changes.
+`GateModel` is again the rule written plainly, by the author of the gate, so it shows slips but no mistake that both share. These changes have had [a second reading](retired-reproductions.md#a-second-reading-of-the-tests-of-40).
 
 | test | change |
 | --- | --- |

@@ -260,8 +260,6 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 
 ## Recorded answers
 
-Nobody else has checked these yet.
-
 | was | why it is wrong now | now |
 | --- | --- | --- |
 | `StoredGatesTest`, `ReadOnlyGateBrowserTest`, `LinesTest.theDigestKnowsOfAnyGatesSince` | they required the gravest of all gates, judged afresh, also of readers' | `StandingTest`, `StandingBrowserTest` and `LinesTest.noGatesSinceChangesTheDigestOfANight` require [the recorded answer](recorded-answers.md) |
@@ -286,3 +284,60 @@ Nobody else has checked these yet.
 | was | why it can't stand | now |
 | --- | --- | --- |
 | `rare-return-passes` | its counts are those of unchanged code too, so it still passes unless the fix is stated | `OpenAndClosedTest.oneRunWithAResolvedBugFailsUntilANightHasReportedIt` has the same counts, with `--resolve`. [Other changed tests](open-and-closed-bugs.md#tests-that-changed) |
+
+## A second reading of the tests of 4.0
+
+Model-labelled, by a reader who wrote none of the changes. It goes by the whole difference from 3.1 of the tests, their kits and the audit, up to `80f216a1`. The suites' simulators and fixtures were not read line by line.
+Nobody else has checked what this reading itself has changed.
+
+### Weaker, and no rule of 4.0 asks for it
+
+| test | what it hid | now |
+| --- | --- | --- |
+| `RegressionsTest`'s first night's cap, 15 of 20 for 11; the upgrade's pull requests, which have only gross rises | **a false pass**: [older nights and mutes excuse more than they did](bugs/older-records-excuse-more.md) | two kinds of return are mended. The rest is a known issue, with two cases that are expected to fail |
+| `MonthsOfNightsTest` played two projects for four, which no list says | nothing | four again |
+| `RegressionsTest.fingerprintsThatAreLongDeadHideNoSurge` had one of its four forerunners' cases | nothing | all four, two of them with a mute |
+| `FaultModelTest`'s reboot deleted the keeper's id, its damaged block came with lost rows, and its gate could exit with anything but 0 | nothing | the machine's memory goes, as at a reboot. The rows stay or go, and the gate must exit with 3 |
+| `LateCallsTest` had no case for `resolve` | five of its tests failed | it has one |
+| the audit's `upgrade` never founded its cluster | it could not begin | it does. That was not run |
+| `LeaderDutiesTest`'s handover waits 6 s first | a later handover just after founding, and no loss | left so |
+| `SpreadTest`'s two reboots keep the nodes' names | a refusal, and no loss. If a lone machine changes its boot id and all its names, it takes nothing until the nodes that did not return are drained | `oneWithANewKernelAndANewName…` requires that. Both old cases are just how a second machine looks, so they can't stand beside the declared layout |
+| `SpreadTest`'s three cases of a zone that is left alone | a refusal, and no loss: two zones no longer bear the loss of one | stricter on what is acknowledged. It is a break, and needs its upgrade step |
+| `SharedRunsTest`'s check of 3.0 | a check that goes on though its batches are cancelled | left so, since that only costs work |
+
+### Weaker, because the rule has changed
+
+| test | what passes or happens now |
+| --- | --- |
+| `RegressionsTest`'s three tests of a surge beside a fading bug. One was deleted | **two mended false passes are back**, since rates get one test. Ten fingerprints go from 10 runs of 100 to 50, and the gate passes. All seven cases are restored as they were, and expected to fail; it is a known issue |
+| its late way of a bug and its spread surge under a mute, `NightComparisonTest`'s faint returns, `LinesTest.deletingABatch…` | an unresolved bug returns unnoticed for longer: 4 of 4, 0 of 4 and 4 of 4 passes. The new cases pin the level from both sides |
+| the two cases of undecided runs before a return | those runs count for nothing, where 3.1 took them for failed. Both cases still tell that from counting them as passed |
+| `MonthsOfNightsTest` on unresolved returns | up to 2% of regressions may pass, and 10% in the hard workload, where only faint ones could. No limit is left on the absence before a miss. It is stricter on false alarms |
+| `GateModelTest`, that another bug excuses nothing | other open bugs raise the least rate that is noticed. That they excuse no new fingerprint is still required |
+| `StoredGatesTest` and the other tests of [recorded answers](#recorded-answers) | the last gate counts, and not the gravest. As strict for that rule |
+| `LateCallsTest`'s paused node, for plain calls that add; the audit's rule on 428; its racing clients, which date most writes | a late plain upload, pin or request lands. It can bring back a deleted run, resume a check or **set a tag back**, which replaces what a client has set. The manual says so. `Api.send` repeats any 428, so only one case and the audit would notice a needless one |
+| `ReceiptsTest`, for two reproductions | it has all their faults, and requires exit code 4 of a client with a receipt. One with none still gets the old state |
+| `OtherFilesTest`, for four files | an empty `b.tgz` and an armoured `b.tar.gpg` pass with no warning, where 3.1 rejected them. That is now under "What is not promised". The other rejections are all there, and copies and quotations are rejected too |
+| `RebuildTest`'s second clusters, and two rehearsals | after a mistaken `cluster init`, a returning node no longer stops the second cluster. The first one's data must still come back whole |
+| `test_rolling.py`, the audit's `--older`, and the other tests of mixed versions | no older node runs beside 4.0. Their successors require the refusal, and every acknowledged run |
+| the rehearsal with a backup of 3.0 | it leaves out runs that were packed later, as 3.1's manual does. Nothing requires that those packs are kept |
+
+Trying that rule on other files also showed a log that neither version found: one whose quotes are written as `\u0022`. It is now rejected.
+
+### As strict, or stricter
+
+`LostWitnessTest`, `LayoutGuardTest` for the pin, `LogHistory`, `OvertakenCallsTest`, `RunIdentityTest`, `BadRowsTest`, `LostLogsTest`, `BatchEndsTest`, `VerifyCommandTest`, `ImportCommandTest`, `ObjectStoreTest`, `RebuildCommandTest`, the browser tests,
+`SharedSuitesTest`'s rows of lock modes and its late grants, the upgrade's night with three clients, its meant differences, the chart's tests, and the queries that gained `default=0`.
+
+### The proof of the gate's bound
+
+| step of [the proof](../docs/issues.md#why-the-bound-holds) | in the code |
+| --- | --- |
+| the shares add up to 1 | yes, in `ErrorBudget`. Fingerprints of a dropped question stay open and keep their share, which only costs power |
+| two counts for each fingerprint | yes. One that is open and muted must exceed both allowances, so it counts once |
+| four tests together for each question | yes. `holdTogether` makes its second test only if the first has failed. **`holdToMerge` makes two more for each merge**, which the sum left out. One merge in a question gives just 1 in 100, and two give more. The manual now says so |
+| an absence is one test | yes: Fisher's chance of the last gap is exact, and falls as the gap grows. Its level is that of the night that closed the bug, so this needs the same open bugs throughout. **`OlderNights` closes at 1 in 100 for each bug**, by an estimate and not a test. The manual now says so |
+| a night that fails begins it anew | not quite. The sum bounds each gate's chance of being the first to fail since then. That bounds the share of false alarms over time only within a factor of two; the simulations give 0.1% to 0.3% |
+| mutes | not proved, as the manual says |
+
+The manual's table of least rates agrees with an independent computation.
