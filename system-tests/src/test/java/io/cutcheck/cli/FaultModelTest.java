@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that are beyond the model in docs/promises.md. Each is loud, and none gives a pass. */
 @Tag("long")
@@ -24,8 +26,10 @@ class FaultModelTest {
 
   @TempDir private Path folder;
 
-  @Test
-  void aDamagedBlockOfTheOnlyCopyNeedsForceAndPutsEveryBatchInDoubt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedBlockOfTheOnlyCopyNeedsForceAndPutsEveryBatchInDoubt(boolean keepsRows)
+      throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
       Api api = cluster.api(0);
       Machine node = cluster.node(0);
@@ -44,7 +48,9 @@ class FaultModelTest {
       byte[] bytes = Files.readAllBytes(segment);
       bytes[end - 40] ^= 1;
       Files.write(segment, bytes);
-      Files.move(node.data().resolve("rows"), folder.resolve("unsynced-rows"));
+      if (!keepsRows) {
+        Files.move(node.data().resolve("rows"), folder.resolve("unsynced-rows"));
+      }
       node.start();
 
       Eventually.holds("a reason", () -> api.get("/readyz").text().contains("catalog can't start"));
@@ -55,12 +61,11 @@ class FaultModelTest {
       assertThat(cutcheck("cluster", "rebuild", "--force", server).exit()).isZero();
       cluster.awaitReady(0);
       Ran gate = cutcheck("digest", "night", "--fail-on-new", server);
-      assertThat(gate.exit()).isNotZero();
+      assertThat(gate.exit()).isEqualTo(3);
       assertThat(gate.out() + gate.err()).contains("--accept");
     }
   }
 
-  /** Without the disk's id, its restart marker vouches for nothing, as after a reboot. */
   @Test
   void aRebootBesideALostKeeperStopsTheClusterUntilThatOnesNameAnswers() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
@@ -68,8 +73,7 @@ class FaultModelTest {
       Sample run = Sample.of(folder, "run", 1).upload(api);
       cluster.node(2).kill();
       cluster.node(2).wipeDisk();
-      cluster.node(1).kill();
-      Files.delete(cluster.node(1).data().resolve("keeper/id"));
+      cluster.cutPower(1);
       cluster.node(1).start();
 
       Eventually.holds("the way out", () -> cluster.node(1).log().contains("empty folder"));

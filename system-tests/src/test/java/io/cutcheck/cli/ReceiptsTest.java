@@ -7,10 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.common.FreePorts;
-import io.cutcheck.cluster.common.MachineMemory;
 import io.cutcheck.cluster.common.Receipt;
-import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.zookeeper.ServerAddress;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import java.io.IOException;
@@ -46,13 +43,13 @@ class ReceiptsTest {
       Api api = cluster.api(0);
       assertThat(submit(cluster, "good", false).exit()).isZero();
       Receipt kept = receiptOfAWrite(api, "kept");
-      cutPower(cluster, 0);
+      cluster.cutPower(0);
       Path old = cluster.node(0).copyDisk();
       start(cluster, 0);
       assertThat(submit(cluster, "bad", true).exit()).isOne();
       library.setPinned("bad", true);
       Receipt lost = receiptOfAWrite(api, "lost");
-      cutPower(cluster, 0);
+      cluster.cutPower(0);
       cluster.node(0).restoreDisk(old);
       start(cluster, 0);
 
@@ -87,7 +84,7 @@ class ReceiptsTest {
     var newcomers = new ArrayList<Machine>();
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
       assertThat(submit(cluster, "good", false).exit()).isZero();
-      cutPower(cluster, 0, 1, 2);
+      cluster.cutPower(0, 1, 2);
       List<Path> old = copies(cluster);
       start(cluster, 0, 1, 2);
       int port = FreePorts.freeBlock(3);
@@ -100,7 +97,7 @@ class ReceiptsTest {
       assertThat(submit(cluster, "bad", true).exit()).isOne();
       assertThat(gate(cluster).exit()).isOne();
       newcomers.forEach(Machine::kill);
-      cutPower(cluster, 0, 1, 2);
+      cluster.cutPower(0, 1, 2);
       restore(cluster, old);
       start(cluster, 0, 1, 2);
 
@@ -125,7 +122,7 @@ class ReceiptsTest {
           () ->
               IntStream.range(0, 3)
                   .allMatch(n -> Files.exists(cluster.node(n).data().resolve("heard"))));
-      cutPower(cluster, 2);
+      cluster.cutPower(2);
       receiptOfAWrite(cluster.api(0), "other");
       cluster.node(0).pause();
       cluster.node(1).pause();
@@ -133,7 +130,7 @@ class ReceiptsTest {
       cluster.node(0).resume();
       cluster.node(1).resume();
       assertThat(submit(cluster, "bad", true).exit()).isOne();
-      cutPower(cluster, 0, 1);
+      cluster.cutPower(0, 1);
       restore(cluster, old);
       if (with.contains("empty")) {
         cluster.node(1).wipeDisk();
@@ -197,7 +194,7 @@ class ReceiptsTest {
   @Test
   void aNodeThatIsItsOwnOnlyKeeperServesBeforeItHasAnyReceiptToGive() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
-      cutPower(cluster, 0);
+      cluster.cutPower(0);
       cluster.node(0).wipeDisk();
       start(cluster, 0);
       Api api = cluster.api(0);
@@ -257,19 +254,6 @@ class ReceiptsTest {
         .valueStream()
         .map(Object::toString)
         .toList();
-  }
-
-  /** What a node keeps in its machine's memory goes too. */
-  private static void cutPower(TestCluster cluster, int... nodes) throws IOException {
-    for (int n : nodes) {
-      cluster.node(n).kill();
-      String heard = cluster.node(n).data().resolve("heard").toAbsolutePath().toString();
-      Path memory = MachineMemory.folder();
-      Files.deleteIfExists(
-          memory.resolve("cutcheck-heard-" + Sha256.of(heard.getBytes(UTF_8)).hash()));
-      int port = cluster.keeperPort() + n * ServerAddress.PORTS;
-      Files.deleteIfExists(memory.resolve("cutcheck-keeper-127.0.0.1%3A" + port));
-    }
   }
 
   private static void start(TestCluster cluster, int... nodes) throws IOException {

@@ -1,14 +1,20 @@
 package io.cutcheck.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutcheck.cluster.common.FreePorts;
+import io.cutcheck.cluster.common.MachineMemory;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.local.ClusterSpec;
 import io.cutcheck.cluster.local.LocalCluster;
 import io.cutcheck.cluster.local.ReadinessProbe;
 import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.zookeeper.ServerAddress;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +113,19 @@ final class TestCluster implements AutoCloseable {
 
   boolean isReady(int index) throws InterruptedException {
     return probe.isReady(url(index));
+  }
+
+  /** What a node keeps in its machine's memory goes too. */
+  void cutPower(int... nodes) throws IOException {
+    for (int n : nodes) {
+      node(n).kill();
+      String heard = node(n).data().resolve("heard").toAbsolutePath().toString();
+      Path memory = MachineMemory.folder();
+      Files.deleteIfExists(
+          memory.resolve("cutcheck-heard-" + Sha256.of(heard.getBytes(UTF_8)).hash()));
+      int port = keeperPort() + n * ServerAddress.PORTS;
+      Files.deleteIfExists(memory.resolve("cutcheck-keeper-127.0.0.1%3A" + port));
+    }
   }
 
   void awaitReady(int... indexes) {
