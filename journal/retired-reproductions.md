@@ -312,7 +312,7 @@ Nobody else has checked what this reading itself has changed.
 | `RegressionsTest`'s three tests of a surge beside a fading bug. One was deleted | **two mended false passes are back**, since rates get one test. Ten fingerprints go from 10 runs of 100 to 50, and the gate passes. All seven cases are restored as they were, and expected to fail; it is a known issue |
 | its late way of a bug and its spread surge under a mute, `NightComparisonTest`'s faint returns, `LinesTest.deletingABatch…` | an unresolved bug returns unnoticed for longer: 4 of 4, 0 of 4 and 4 of 4 passes. The new cases pin the level from both sides |
 | the two cases of undecided runs before a return | those runs count for nothing, where 3.1 took them for failed. Both cases still tell that from counting them as passed |
-| `MonthsOfNightsTest` on unresolved returns | up to 2% of regressions may pass, and 10% in the hard workload, where only faint ones could. No limit is left on the absence before a miss. It is stricter on false alarms |
+| `MonthsOfNightsTest` on unresolved returns | up to 2% of regressions may pass, and 10% in the hard workload, where only faint ones could. No limit is left on the absence before a miss, nor on the gates that fail for a returned bug's other fingerprints, which reach 36 of 2,014 where each fix is resolved. It is stricter on alarms by chance |
 | `GateModelTest`, that another bug excuses nothing | other open bugs raise the least rate that is noticed. That they excuse no new fingerprint is still required |
 | `StoredGatesTest` and the other tests of [recorded answers](#recorded-answers) | the last gate counts, and not the gravest. As strict for that rule |
 | `LateCallsTest`'s paused node, for plain calls that add; the audit's rule on 428; its racing clients, which date most writes | a late plain upload, pin or request lands. It can bring back a deleted run, resume a check or **set a tag back**, which replaces what a client has set. The manual says so. `Api.send` repeats any 428, so only one case and the audit would notice a needless one |
