@@ -11,6 +11,7 @@ import io.cutcheck.query.Status;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomHistoryQueries;
+import io.cutcheck.testkit.RandomNestedQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -74,6 +75,18 @@ class JoinSolverTest {
         RUNS / 4,
         RandomRuns::withHistory,
         _ -> Stream.generate(() -> queries).flatMap(List::stream).iterator()::next);
+  }
+
+  @Test
+  void agreesWithBruteForceWhereAggregatesAreTestedEarly() {
+    compare(
+        RUNS / 40,
+        seed -> RandomRuns.withHistory(seed, 2, 60),
+        seed -> asPossibly(new RandomNestedQueries(seed)::aggregateBesidePair));
+  }
+
+  private static Supplier<String> asPossibly(Supplier<String> predicates) {
+    return () -> "possibly " + predicates.get();
   }
 
   /** A tree of zones has a power of two of leaves, and the last may have no rows. */

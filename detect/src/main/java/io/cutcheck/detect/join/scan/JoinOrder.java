@@ -25,6 +25,9 @@ final class JoinOrder {
   /** A question looks for what should not happen, so few tuples differ where it compares them. */
   private static final double SHARE_THAT_DISAGREES = 0.05;
 
+  /** Nothing is known of it. This only favours the order that can test an aggregate early. */
+  private static final double SHARE_THAT_PASSES_AGGREGATES = 0.5;
+
   private final List<BoundName> names;
   private final List<Scalar> conditions;
   private final AccessPaths paths;
@@ -89,10 +92,14 @@ final class JoinOrder {
   private double cost(List<AccessPath> order) {
     double tuples = 1;
     double total = 0;
-    for (AccessPath path : order) {
+    for (int place = 0; place < order.size(); place++) {
+      AccessPath path = order.get(place);
       tuples *= path.fanOut();
       total += tuples + (path.links().isEmpty() ? 0 : costOfHashing * path.table().size());
       tuples *= Lists.any(path.zoneTests(), JoinOrder::isDisagreement) ? SHARE_THAT_DISAGREES : 1;
+      if (!EarlyAggregates.after(place, order, conditions).isEmpty()) {
+        tuples *= SHARE_THAT_PASSES_AGGREGATES;
+      }
     }
     return total;
   }

@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 /**
  * Builds the stages of one nest of loops: a {@link Probe} for each {@link AccessPath}, and after it
  * the conditions that it makes complete. Those with aggregates are dear, and are left to the last
- * stage.
+ * stage, unless {@link EarlyAggregates} finds that dearer.
  */
 final class Pipeline {
   private static final Stage NOTHING = _ -> {};
@@ -27,6 +27,9 @@ final class Pipeline {
   private final List<BoundName> names;
   private final List<AccessPath> paths;
   private final List<Scalar> conditions;
+
+  /** How many have reached the last stage. */
+  private long finishedTuples;
 
   /** Each of {@code needed} is 0 for all members that don't count. */
   Pipeline(Scope scope, List<BoundName> names, List<Scalar> conditions, List<Scalar> needed) {
@@ -82,10 +85,11 @@ final class Pipeline {
 
   /** The stages of the join itself. The order is asked only about cases that pass without it. */
   Stage asJoin(Matches matches, Stage last) {
-    Stage stage = last;
+    Stage stage = counting(last);
     Stage following = null;
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
+        stage = aggregatesAfter(place, stage);
         Narrowing after = new Narrowing(scope, inexact(knownAfter(place)), matches);
         stage = then(place == 0 ? after::withoutOrder : after, stage);
       }
@@ -137,10 +141,10 @@ final class Pipeline {
   }
 
   Stage asAggregate(Nest nest, Stage last) {
-    Stage stage = last;
+    Stage stage = counting(last);
     for (int place = paths.size() - 1; place >= 0; place--) {
       if (place < paths.size() - 1) {
-        stage = new Filter(scope, completedBy(place)).before(stage);
+        stage = new Filter(scope, completedBy(place)).before(aggregatesAfter(place, stage));
       }
       boolean ownsRange =
           paths.subList(0, place).stream()
@@ -149,6 +153,18 @@ final class Pipeline {
       stage = probe(place, nest, Optional.of(NOTHING).filter(_ -> ownsRange), stage);
     }
     return stage;
+  }
+
+  private Stage counting(Stage last) {
+    return batch -> {
+      finishedTuples += batch.size();
+      last.push(batch);
+    };
+  }
+
+  private Stage aggregatesAfter(int place, Stage next) {
+    List<Scalar> ready = EarlyAggregates.after(place, paths, conditions);
+    return ready.isEmpty() ? next : new EarlyAggregates(scope, ready, () -> finishedTuples, next);
   }
 
   /** There is a narrowing if the nest can split a case until the values to look up are single. */

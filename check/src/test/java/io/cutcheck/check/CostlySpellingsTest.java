@@ -1,0 +1,83 @@
+package io.cutcheck.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Status;
+import io.cutcheck.query.Verdict;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Questions whose plain join lists all pairs. Four times the run may cost six times the steps, for
+ * the engine and for the checker, and the one event that breaks the run must be found.
+ */
+class CostlySpellingsTest {
+  private static final int OPERATIONS = 2_000;
+  private static final int CLIENTS = 4;
+
+  private interface Workload {
+    void write(Logs logs, int operations, boolean broken);
+  }
+
+  private static final class Logs {
+    private final Map<String, StringBuilder> lines = new HashMap<>();
+    private int clock;
+
+    void add(int process, String label, String more) {
+      String event = "{'ts':%d,'label':'%s',%s}\n".formatted(++clock, label, more);
+      lines
+          .computeIfAbsent("c" + process + ".jsonl", _ -> new StringBuilder())
+          .append(event.replace('\'', '"'));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ended and any(LOST and any(label(r) == 'out' and r.x > s.x for r in events) for s in"
+            + " events if label(s) == 'in')",
+        "ended and any(r.x > s.x and LOST for r in events if label(r) == 'out' for s in events if"
+            + " label(s) == 'in')"
+      })
+  void aLostItemBelowOneThatCameOut(String predicate) throws Exception {
+    assertScales(
+        predicate.replace("LOST", "not any(label(t) == 'out' and t.x == s.x for t in events)"),
+        (logs, operations, broken) -> {
+          for (int item = 1; item <= operations; item++) {
+            logs.add(item % CLIENTS, "in", "'set':{'x':%d}".formatted(item));
+            if (!broken || item != operations - 9) {
+              logs.add((item + 1) % CLIENTS, "out", "'set':{'x':%d}".formatted(item));
+            }
+          }
+        });
+  }
+
+  private static void assertScales(String predicate, Workload workload) throws Exception {
+    Verdict small = check(predicate, workload, OPERATIONS, false);
+    Verdict large = check(predicate, workload, 4 * OPERATIONS, false);
+    assertThat(List.of(small.status(), large.status())).containsOnly(Status.NEVER_HELD);
+    assertThat(Certification.isPartial(large)).isFalse();
+    for (String steps : List.of("steps", "checker_steps")) {
+      assertThat(large.stats().get(steps)).as(steps).isLessThan(6 * small.stats().get(steps));
+    }
+    assertThat(check(predicate, workload, OPERATIONS, true).status()).isEqualTo(Status.HELD);
+  }
+
+  private static Verdict check(String predicate, Workload workload, int operations, boolean broken)
+      throws Exception {
+    var logs = new Logs();
+    workload.write(logs, operations, broken);
+    Map<String, String> files = new HashMap<>();
+    logs.lines.forEach((name, lines) -> files.put(name, lines.toString()));
+    Question question = Question.adHoc("possibly " + predicate.replace('\'', '"'));
+    return new Checker(Traces.read(RunSource.ofLogs("run", files)))
+        .check(question.withSkew(ClockSkew.parse("0")), CheckOptions.DEFAULT);
+  }
+}

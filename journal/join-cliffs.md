@@ -1,0 +1,1 @@
+# Joins that listed all pairs
