@@ -59,6 +59,38 @@ class CostlySpellingsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "any(label(c) == 'crash' and not any(label(r) == 'restart' and seq(r) > seq(c) for r in"
+            + " history(sender(m))) for m in sent for c in history(sender(m)))",
+        "any(max(seq(c) for c in history(sender(m)) if label(c) == 'crash') > max(seq(r) for r in"
+            + " history(sender(m)) if label(r) == 'restart') for m in sent)",
+        "any(name(c) == src(m) and seq(c) <= seq(sender(m)) and not any(name(r) == name(c) and"
+            + " seq(r) > seq(c) and seq(r) <= seq(sender(m)) for r in events if label(r) =="
+            + " 'restart') for c in events if label(c) == 'crash' for m in sent)",
+        "any(label(c) == 'crash' and not any(label(r) == 'restart' and before(c, r) for r in"
+            + " history(e)) for e in events if label(e) == 'work' for c in history(e))",
+        "any(count(label(c) == 'crash' for c in history(sender(m))) > count(label(r) == 'restart'"
+            + " for r in history(sender(m))) for m in sent)"
+      })
+  void noSendAfterACrashUntilTheRestart(String predicate) throws Exception {
+    assertScales(
+        predicate,
+        (logs, operations, broken) -> {
+          for (int at = 1; at <= operations; at++) {
+            int process = at % CLIENTS;
+            if (at % 9 == 0) {
+              logs.add(process, "crash", "'set':{'x':0}");
+              if (!broken || at < operations - 9) {
+                logs.add(process, "restart", "'set':{'x':1}");
+              }
+            }
+            logs.add(process, "work", "'send':[{'id':'m%d','to':'c0'}]".formatted(at));
+          }
+        });
+  }
+
   private static void assertScales(String predicate, Workload workload) throws Exception {
     Verdict small = check(predicate, workload, OPERATIONS, false);
     Verdict large = check(predicate, workload, 4 * OPERATIONS, false);

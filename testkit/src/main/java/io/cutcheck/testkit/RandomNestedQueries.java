@@ -33,6 +33,60 @@ public final class RandomNestedQueries {
         : "ended and any(%s)".formatted(tuples);
   }
 
+  /** An aggregate over the past of one process, as in "never after a crash until the restart". */
+  public String overOnePast() {
+    String[] outer =
+        random
+            .of(
+                "sender(m);for m in sent",
+                "receiver(m);for m in received",
+                "sender(m);for m in inflight",
+                "p;for p in procs",
+                "prev(p);for p in procs",
+                "e;for e in events")
+            .split(";");
+    String last = outer[0];
+    String inner = earlierStates("r", last, random.of(last, "c"));
+    String compared =
+        random.of(
+            "%s %s %s".formatted(value("r"), relation(), value("c")),
+            "%s %s %s".formatted(value("c"), relation(), value("r")),
+            random.of("before(c, r)", "not before(r, c)", "true", "r.x == c.x"));
+    String aggregate =
+        random.chance(.6)
+            ? "%s any(%s %s)".formatted(random.of("not", "not", "c.a or"), compared, inner)
+            : "%s %s %s"
+                .formatted(
+                    random.of(
+                        "count(true %s)".formatted(inner),
+                        "sum(r.x %s)".formatted(inner),
+                        "max(%s %s)".formatted(value("r"), inner),
+                        "min((%s %s), default=0)".formatted(value("r"), inner)),
+                    random.of("==", "!=", relation()),
+                    value("c"));
+    // Few tuples are left, so that a slip at any one of them shows.
+    return "any((%s) and seq(%s) == %d and seq(c) == %d %s %s)"
+        .formatted(
+            aggregate,
+            last,
+            Math.max(0, random.between(-2, 4)),
+            Math.max(0, random.between(-1, 2)),
+            outer[1],
+            random.chance(.8) ? earlierStates("c", last, last) : "for c in events");
+  }
+
+  private String earlierStates(String name, String last, String host) {
+    String bound =
+        random.of(
+            "seq(#) <= seq(@)", "seq(#) < seq(@)", "before(#, @)", "not before(@, #)", "true");
+    String domain =
+        random.chance(.3)
+            ? "history(@) if true"
+            : "%s if name(#) == name(%s) and %s"
+                .formatted(random.of("events", "events(\"n0\")", "history(@)"), host, bound);
+    return "for # in %s and %s".formatted(domain, test(name)).replace("#", name).replace("@", last);
+  }
+
   private String relation() {
     return random.of("<", "<=", ">", ">=");
   }

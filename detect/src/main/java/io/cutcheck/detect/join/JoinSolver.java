@@ -1,6 +1,7 @@
 package io.cutcheck.detect.join;
 
 import io.cutcheck.detect.join.algebra.ConjunctiveQuery;
+import io.cutcheck.detect.join.algebra.RunningAggregates;
 import io.cutcheck.detect.join.algebra.ScalarTranslator;
 import io.cutcheck.detect.join.algebra.Scalars;
 import io.cutcheck.detect.join.algebra.Selection;
@@ -80,7 +81,8 @@ public final class JoinSolver {
     JoinResult.Match earliest = null;
     boolean complete = true;
     for (ConjunctiveQuery alternative : query.alternatives()) {
-      switch (solveOne(query, alternative, new CutRange(least, greatest), meter)) {
+      switch (solveOne(
+          query, RunningAggregates.in(alternative), new CutRange(least, greatest), meter)) {
         case JoinResult.Match match -> {
           earliest =
               earliest == null || size(match.cut()) < size(earliest.cut()) ? match : earliest;

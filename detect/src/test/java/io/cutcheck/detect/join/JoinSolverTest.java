@@ -85,6 +85,14 @@ class JoinSolverTest {
         seed -> asPossibly(new RandomNestedQueries(seed)::aggregateBesidePair));
   }
 
+  @Test
+  void agreesWithBruteForceOnAggregatesOverOnePast() {
+    compare(
+        RUNS,
+        RandomRuns::withHistory,
+        seed -> asPossibly(new RandomNestedQueries(seed)::overOnePast));
+  }
+
   private static Supplier<String> asPossibly(Supplier<String> predicates) {
     return () -> "possibly " + predicates.get();
   }

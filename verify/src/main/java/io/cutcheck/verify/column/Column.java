@@ -19,7 +19,9 @@ public record Column(Source source, String name, ValueTest test) {
     SEQ,
     TS,
     STAMPED,
-    LABEL
+    LABEL,
+    /** A value of each state that the checker has worked out for one question. */
+    DERIVED
   }
 
   public static Column of(Expr.Property property, ValueTest test) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -48,7 +49,14 @@ public final class RunColumns {
       case SIZE -> states.ofSizes(run.map(column.name()), meter);
       case SEQ, TS, STAMPED, LABEL -> states.ofEvents(meter);
       case ENTRY, PRESENCE -> new MapTableBuilder(run, column).build(meter);
+      case DERIVED -> throw new IllegalArgumentException("the run has no such column");
     };
+  }
+
+  /** A table of these values, which are by process and then by state. It is not kept. */
+  public StepTable derived(IntFunction<long[]> values, Meter meter) {
+    return new VariableTableBuilder(run, new Column(Column.Source.DERIVED, "", null))
+        .ofValues(values, meter);
   }
 
   public StepTable property(Expr.Property property, Meter meter) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /** Builds the {@link StepTable} of a column that has one value in each state. */
@@ -42,11 +43,16 @@ final class VariableTableBuilder {
     return build(run::first, this::addEvents, meter);
   }
 
+  StepTable ofValues(IntFunction<long[]> ofProcess, Meter meter) {
+    return build(run::first, process -> addValues(ofProcess.apply(process)), meter);
+  }
+
   private StepTable build(IntUnaryOperator firstChange, IntConsumer addChanges, Meter meter) {
     int changes = firstChange.applyAsInt(run.processes());
     meter.charge(changes + run.processes());
-    // A test leaves few steps, as a rule.
-    states = new int[run.processes() + (column.test() == null ? changes : 0)];
+    // A test leaves few steps, as a rule, and so does a running aggregate.
+    boolean isSparse = column.test() != null || column.source() == Column.Source.DERIVED;
+    states = new int[run.processes() + (isSparse ? 0 : changes)];
     values = new long[states.length];
     int[] firstStep = new int[run.processes() + 1];
     char[] processes = new char[run.processes()];
@@ -88,6 +94,14 @@ final class VariableTableBuilder {
         states[steps] = map.state(at);
         values[steps++] = map.sizeAfter(at);
       }
+    }
+  }
+
+  private void addValues(long[] byState) {
+    values[steps - 1] = byState[0];
+    for (int state = 1; state < byState.length; state++) {
+      states[steps] = state;
+      values[steps++] = byState[state];
     }
   }
 

@@ -123,7 +123,9 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
           var context = new BlockContext(columns, events, cuts, sizes, formulas::newNumber, meter);
           context.box = box;
           context.box = BoxRestriction.of(context, block).orElse(null);
-          return context.box == null ? Optional.empty() : OuterNest.trueCut(context, plan, block);
+          return context.box == null
+              ? Optional.empty()
+              : OuterNest.trueCut(context, plan, new PrefixFolds(context).in(block));
         };
     var expander = new BlockExpander(formulas::newNumber, meter);
     for (Block block : expander.of(formulas.of(predicate))) {

@@ -6,11 +6,13 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Schedule;
+import io.cutcheck.query.Status;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomHistoryQueries;
+import io.cutcheck.testkit.RandomNestedQueries;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -19,10 +21,14 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.run.Run;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +123,41 @@ class JoinCheckerTest {
               trial.checker.trueCutOn(
                   trial.query.predicate(), trial.skew, schedule.build(), Meter.unlimited()));
         });
+  }
+
+  @Test
+  void foldsThePastOfOneProcess() throws Exception {
+    forShape(RUNS, RandomRuns::withHistory, RandomNestedQueries::overOnePast);
+  }
+
+  private static void forShape(
+      int runs, LongFunction<RandomRun> source, Function<RandomNestedQueries, String> shape) {
+    Set<Boolean> answers = new HashSet<>();
+    for (int seed = SEED; seed < SEED + runs; seed++) {
+      RandomRun run = source.apply(seed);
+      Trace trace = run.trace();
+      var truth = new BruteForce(trace);
+      var usual = new JoinChecker(new Run(trace));
+      var queries = new RandomNestedQueries(seed);
+      var plans = new RandomPlans(new Random(seed));
+      for (int i = 0; i < QUERIES; i++) {
+        Query query = Queries.parse("possibly " + shape.apply(queries));
+        JoinChecker checker = plans.checker(usual);
+        JoinPlan plan =
+            i % 2 == 0
+                ? JoinPlan.AS_WRITTEN
+                : plans.plan(query.predicate(), trace.processNames().size());
+        Optional<int[]> cut =
+            checker.trueCut(
+                query.predicate(), checker.allCuts(ClockSkew.UNBOUNDED), plan, Meter.unlimited());
+        boolean isRight =
+            cut.map(it -> truth.isWitness(query, it))
+                .orElseGet(() -> truth.status(query) == Status.NEVER_HELD);
+        assertThat(isRight).as("%s on %s", query.text(), run).isTrue();
+        answers.add(cut.isPresent());
+      }
+    }
+    assertThat(answers).hasSize(2);
   }
 
   private static boolean isWithin(int[] cut, int[] greater) {

@@ -82,6 +82,17 @@ public sealed interface Scalar {
     }
   }
 
+  /**
+   * An aggregate over a process's states up to and including one of them. It has one name, and
+   * reads nothing else, so it is a value of that state like a variable.
+   */
+  record Running(StateTerm state, Reduce reduce) implements Scalar {
+    @Override
+    public List<StateTerm> states() {
+      return List.of(state);
+    }
+  }
+
   record AtFullCut() implements Scalar {}
 
   /** Combines the body's values for all members of the names that meet the conditions. */

@@ -158,6 +158,7 @@ public final class Scalars {
         }
       }
       case Scalar.OfState read -> names.add(read.state().name());
+      case Scalar.Running read -> names.add(read.state().name());
       case Scalar.Literal _, Scalar.AtFullCut _ -> {}
       case Scalar.OfMessage read -> names.add(read.message());
       case Scalar.OfKey read -> names.add(read.key());

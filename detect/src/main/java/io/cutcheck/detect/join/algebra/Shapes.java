@@ -32,6 +32,7 @@ public final class Shapes {
           Collections.addAll(tokens, it.attribute(), it.field(), rename.apply(it.message()));
       case Scalar.KeyNumber it -> Collections.addAll(tokens, it.map(), it.keyIsText());
       case Scalar.OfKey it -> Collections.addAll(tokens, it.asText(), rename.apply(it.key()));
+      case Scalar.Running it -> tokens.add(it.reduce());
       case Scalar.HappensBefore _, Scalar.AtFullCut _ -> {}
       case Scalar.Reduce _ -> throw new IllegalArgumentException("an aggregate has no shape");
     }

@@ -79,6 +79,7 @@ final class TwoMembers {
           new Scalar.KeyNumber(it.map(), operands.getFirst(), it.keyIsText());
       case Scalar.HappensBefore it ->
           new Scalar.HappensBefore(state.apply(it.earlier()), state.apply(it.later()));
+      case Scalar.Running it -> new Scalar.Running(state.apply(it.state()), it.reduce());
       case Scalar.Literal _, Scalar.OfMessage _, Scalar.OfKey _, Scalar.AtFullCut _ -> scalar;
       case Scalar.Reduce _ ->
           throw new IllegalArgumentException("an aggregate would need new names");

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /**
  * Computes, for one question, the expressions that read a single state and those before it. Each
@@ -83,9 +84,34 @@ public final class ColumnStore {
   public StepColumn columnOf(Scalar scalar) {
     boolean isDense = isDense(scalar);
     Object shape = Shapes.of(scalar, name -> isDense ? IntArrayList.wrap(name.processes()) : 0);
+    return kept(shape, () -> compute(scalar));
+  }
+
+  /** The column of a {@link Scalar.Running} aggregate. */
+  public StepColumn runningColumnOf(Scalar.Reduce reduce) {
+    return kept(
+        reduce,
+        () ->
+            RunningColumn.of(
+                reduce,
+                columnOf(Scalars.and(reduce.conditions())),
+                bodyOf(reduce),
+                origins,
+                meter));
+  }
+
+  private StateFunction bodyOf(Scalar.Reduce reduce) {
+    if (reduce.body().equals(Scalars.seqOf(StateTerm.of(reduce.names().getFirst())))) {
+      return (_, state) -> state;
+    }
+    StepColumn body = columnOf(reduce.body());
+    return (process, state) -> body.steps().value(body.stepAt(process, state));
+  }
+
+  private StepColumn kept(Object shape, Supplier<StepColumn> computation) {
     StepColumn column = columns.get(shape);
     if (column == null) {
-      column = compute(scalar);
+      column = computation.get();
       keptSteps += column.steps().size() + (origins[processes] >> 5);
       if (keptSteps > mostSteps) {
         // The join ends here, as it does when its steps are spent.

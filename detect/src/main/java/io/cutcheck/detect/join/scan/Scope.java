@@ -122,6 +122,8 @@ final class Scope {
       case Scalar.OfEntry read -> entry(read, null);
       case Scalar.HappensBefore it ->
           new HappensBeforeNode(range(it.earlier()), range(it.later()), context.reachability);
+      case Scalar.Running it ->
+          new ColumnNode(range(it.state()), context.columns.runningColumnOf(it.reduce()));
       case Scalar.AtFullCut _ -> compile(Scalars.allDone(context.trace.processNames().size()));
       case Scalar.Reduce reduce -> ReduceNode.of(reduce, this);
     };
