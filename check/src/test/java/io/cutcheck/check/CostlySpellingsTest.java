@@ -91,6 +91,27 @@ class CostlySpellingsTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"before(a, b) and before(y, x)", "ts(a) < ts(b) and ts(y) < ts(x)"})
+  void noItemOvertakesAnother(String overtakes) throws Exception {
+    assertScales(
+        "any("
+            + overtakes
+            + " for a in events if label(a) == 'in' for x in events if label(x) == 'out' and x.x =="
+            + " a.x for b in events if label(b) == 'in' for y in events if label(y) == 'out' and"
+            + " y.x == b.x)",
+        (logs, operations, broken) -> {
+          for (int item = 1; item <= operations; item++) {
+            logs.add(item % CLIENTS, "in", "'set':{'x':%d}".formatted(item));
+            if (item > 20) {
+              int oldest =
+                  broken && item >= operations - 1 ? 2 * operations - 21 - item : item - 20;
+              logs.add(item / 3 % CLIENTS, "out", "'set':{'x':%d}".formatted(oldest));
+            }
+          }
+        });
+  }
+
   private static void assertScales(String predicate, Workload workload) throws Exception {
     Verdict small = check(predicate, workload, OPERATIONS, false);
     Verdict large = check(predicate, workload, 4 * OPERATIONS, false);

@@ -75,6 +75,32 @@ public final class RandomNestedQueries {
             random.chance(.8) ? earlierStates("c", last, last) : "for c in events");
   }
 
+  /**
+   * Two pairs, each tied by an equality, of which the first members and the second are compared.
+   */
+  public String twoPairs() {
+    String key = random.of("seq(#)", "seq(#) // 2", "ts(#)", "#.x");
+    String compared =
+        random.of(
+            "before(y, prev(x))",
+            "not before(x, y)",
+            "%s %s %s".formatted(value("y"), relation(), value("x")),
+            "seq(y) - seq(b) > seq(x) + 1");
+    return someOrCounted(
+        ("%s and %s for a in events if %s for x in events if x == a and seq(x) %% 5 == %d"
+                + " for b in events if %s for y in events if %s == %s + %d and %s")
+            .formatted(
+                random.of("before(a, prev(b))", "seq(a) < seq(b)", "ts(a) <= ts(b)"),
+                compared,
+                test("a"),
+                random.between(0, 4),
+                random.of("true", "seq(b) % 2 == 0"),
+                key.replace("#", "y"),
+                key.replace("#", "b"),
+                random.between(-2, 2),
+                test("y")));
+  }
+
   private String earlierStates(String name, String last, String host) {
     String bound =
         random.of(

@@ -93,6 +93,14 @@ class JoinSolverTest {
         seed -> asPossibly(new RandomNestedQueries(seed)::overOnePast));
   }
 
+  @Test
+  void agreesWithBruteForceOnTwoPairs() {
+    compare(
+        RUNS / 40,
+        seed -> RandomRuns.withHistory(seed, 2, 60),
+        seed -> asPossibly(new RandomNestedQueries(seed)::twoPairs));
+  }
+
   private static Supplier<String> asPossibly(Supplier<String> predicates) {
     return () -> "possibly " + predicates.get();
   }

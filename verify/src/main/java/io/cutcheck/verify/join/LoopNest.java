@@ -48,6 +48,9 @@ abstract class LoopNest {
   final List<Conjunct> conjuncts = new ArrayList<>();
   private final Map<JoinFormula, Evaluator> evaluators = new IdentityHashMap<>();
 
+  /** Steps are made from the last to the first. This is the latest one's, if it has just one. */
+  private TableJoin followingJoin;
+
   LoopNest(BlockContext context, JoinPlan plan, Block block) {
     this.context = context;
     this.compiler =
@@ -215,8 +218,9 @@ abstract class LoopNest {
   private Sink join(List<TableSpec> specs, List<JoinFormula> differing, Sink next) {
     TableJoin joins = null;
     for (TableSpec spec : specs.reversed()) {
-      joins = new TableJoin(this, spec, differing, joins, next);
+      joins = new TableJoin(this, spec, differing, joins, followingJoin, next);
     }
+    followingJoin = specs.size() == 1 ? joins : null;
     return steady(Lists.flatMap(specs, it -> it.probes()), joins);
   }
 
@@ -302,7 +306,7 @@ abstract class LoopNest {
   }
 
   /** Cuts ranges, as far as it may, until each of the formulas has a single value in each row. */
-  private Sink steady(List<JoinFormula> formulas, Sink next) {
+  final Sink steady(List<JoinFormula> formulas, Sink next) {
     Sink sink = next;
     for (Read read :
         formulas.stream()

@@ -1,9 +1,8 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
-import io.cutcheck.verify.batch.EvaluatorCompiler;
 import io.cutcheck.verify.batch.RowBatch;
-import io.cutcheck.verify.formula.JoinFormula;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -36,17 +35,17 @@ final class Summary extends Evaluator {
   private long[] bounds = new long[0];
 
   Summary(
-      EvaluatorCompiler rows,
-      JoinFormula formula,
+      BlockContext context,
+      Supplier<Evaluator> ofRows,
       Rollup rollup,
       CandidateTable table,
       ZoneTree tree,
       int slot) {
-    super(rows.context());
+    super(context);
     this.table = table;
     this.tree = tree;
     this.zoneSlot = slot;
-    this.ofRows = Lazy.of(() -> rows.compile(formula));
+    this.ofRows = Lazy.of(ofRows);
     this.rollup = rollup;
     this.lowFlip = rollup == Rollup.MAX ? 0 : -1;
     this.highFlip = rollup == Rollup.MIN ? -1 : 0;

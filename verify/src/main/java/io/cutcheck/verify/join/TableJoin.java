@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -44,6 +45,10 @@ final class TableJoin implements Sink {
   /** The join with the table that has the rest of the name's bindings, or null. */
   private final TableJoin other;
 
+  /** The next step's join, if {@link TableSpec#testsAhead} has any tests for it; or null. */
+  private final TableJoin ahead;
+
+  private Consumer<RowBatch> byPartners;
   private RowBatch copy;
 
   /** By depth in the tree of zones, the operator that goes on to their parts. */
@@ -65,7 +70,13 @@ final class TableJoin implements Sink {
   }
 
   TableJoin(
-      LoopNest nest, TableSpec spec, List<JoinFormula> differing, TableJoin other, Sink next) {
+      LoopNest nest,
+      TableSpec spec,
+      List<JoinFormula> differing,
+      TableJoin other,
+      TableJoin following,
+      Sink next) {
+    this.ahead = following == null || spec.testsAhead(following.spec).isEmpty() ? null : following;
     this.differing = differing;
     this.other = other;
     this.nest = nest;
@@ -132,7 +143,8 @@ final class TableJoin implements Sink {
   private void build() {
     Evaluator[] keys = spec.keys().stream().map(nest.compiler::compile).toArray(Evaluator[]::new);
     table = new CandidateTable(context, spec.access().names(), nest.slot, keys);
-    nest.scan(spec, table).push(nest.start(context.unit()));
+    nest.scan(spec, ahead == null ? table : nest.steady(ahead.spec.probes(), table))
+        .push(nest.start(context.unit()));
     tree = new ZoneTree(context, table);
     if (Lists.any(differing, it -> hull(it).isExactInEachZone())) {
       throw new NoMatches();
@@ -176,7 +188,46 @@ final class TableJoin implements Sink {
   }
 
   private Summary summary(JoinFormula formula, Summary.Rollup rollup) {
-    return new Summary(nest.compiler, formula, rollup, table, tree, zoneSlot);
+    return new Summary(
+        context, () -> nest.compiler.compile(formula), rollup, table, tree, zoneSlot);
+  }
+
+  /** Drops the zones in which no row has a partner that could pass the next step's tests. */
+  private Consumer<RowBatch> partnerFilter() {
+    if (ahead.table == null) {
+      ahead.build();
+    }
+    boolean[] isExact = {true};
+    table.forEachBatch(
+        (rows, _) -> {
+          for (Evaluator probe : ahead.probes) {
+            probe.evaluate(rows);
+            isExact[0] &= probe.isExact(rows.size);
+          }
+        });
+    if (!isExact[0] || ahead.table.size() == 0) {
+      return _ -> {};
+    }
+    var zones = new EvaluatorCompiler(context, this::onZoneWithPartners);
+    return new ConjunctFilter(context, nest.slot, spec.testsAhead(ahead.spec), zones::compile);
+  }
+
+  private Evaluator onZoneWithPartners(JoinFormula formula) {
+    Set<Name> names = formula.names();
+    if (Collections.disjoint(names, ahead.table.names)) {
+      return onZone(formula);
+    }
+    if (ahead.table.names.containsAll(names)) {
+      Supplier<Evaluator> ofRows =
+          () ->
+              new PartnerBounds(
+                  context, ahead.probes, ahead.table.index, ahead.zoneSlot, ahead.hull(formula));
+      return hulls.computeIfAbsent(
+          formula, _ -> new Summary(context, ofRows, Summary.Rollup.HULL, table, tree, zoneSlot));
+    }
+    return formula instanceof Read it
+        ? Evaluator.between(context, it.table().least, it.table().greatest)
+        : null;
   }
 
   private void descend(RowBatch batch, int depth) {
@@ -187,6 +238,10 @@ final class TableJoin implements Sink {
         batch.ordered = ordered || nest.isOutermost();
         byOrder.accept(batch);
         batch.ordered = ordered;
+        if (ahead != null) {
+          byPartners = byPartners == null ? partnerFilter() : byPartners;
+          byPartners.accept(batch);
+        }
       }
       byNest.accept(batch);
     }

@@ -1,5 +1,6 @@
 package io.cutcheck.verify.join;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.JoinFormula.Aggregate;
 import io.cutcheck.verify.formula.JoinFormula.Axis;
@@ -77,6 +78,24 @@ record TableSpec(
         .flatMap(name -> Presence.of(name).stream())
         .forEach(present -> onZones.add(new Conjunct(present, 0)));
     return new TableSpec(access, own, keys, probes, settled, onZones, isLast);
+  }
+
+  /**
+   * Those of the next step's tests that compare its name with one from before this step, if this
+   * step's name alone gives its bucket. A zone of this table can be dropped for them.
+   */
+  List<Conjunct> testsAhead(TableSpec next) {
+    List<Name> both = Lists.concat(access.names(), next.access.names());
+    if (both.size() != 2
+        || next.probes.isEmpty()
+        || !Lists.all(next.probes, it -> access.names().containsAll(it.names()))) {
+      return List.of();
+    }
+    return next.onZones.stream()
+        .map(Conjunct::formula)
+        .filter(it -> !it.readsCut() && !both.containsAll(it.names()))
+        .map(it -> new Conjunct(it, 0))
+        .toList();
   }
 
   /** Which side of an equality reads the table alone, while the other does not read it; or -1. */

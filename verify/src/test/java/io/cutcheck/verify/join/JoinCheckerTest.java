@@ -130,6 +130,11 @@ class JoinCheckerTest {
     forShape(RUNS, RandomRuns::withHistory, RandomNestedQueries::overOnePast);
   }
 
+  @Test
+  void looksAheadToPartners() {
+    forShape(RUNS / 10, seed -> RandomRuns.withHistory(seed, 2, 30), RandomNestedQueries::twoPairs);
+  }
+
   private static void forShape(
       int runs, LongFunction<RandomRun> source, Function<RandomNestedQueries, String> shape) {
     Set<Boolean> answers = new HashSet<>();

@@ -171,7 +171,11 @@ final class Pipeline {
   private Stage probe(int place, Nest nest, Optional<Stage> narrowing, Stage next) {
     Function<AccessPath, Probe> compile =
         path -> {
-          Probe probe = new Probe(scope, nest, path, next);
+          Optional<Lookahead> lookahead =
+              place + 1 < paths.size()
+                  ? Lookahead.of(path, paths.get(place + 1))
+                  : Optional.empty();
+          Probe probe = new Probe(scope, nest, path, lookahead, next);
           narrowing.ifPresent(it -> probe.splitKeys(it, knownAfter(place - 1)));
           return probe;
         };

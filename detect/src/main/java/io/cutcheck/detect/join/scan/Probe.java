@@ -6,6 +6,7 @@ import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.query.Lists;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
@@ -23,6 +24,7 @@ final class Probe implements Stage {
   private final Scope scope;
   private final Nest nest;
   private final AccessPath path;
+  private final Optional<Lookahead> lookahead;
   private final Table table;
   private final List<Node> keys;
   private final int cost;
@@ -41,7 +43,8 @@ final class Probe implements Stage {
   private final int[] selected = new int[Batch.CAPACITY];
   private final int[] buckets = new int[Batch.CAPACITY];
 
-  Probe(Scope scope, Nest nest, AccessPath path, Stage next) {
+  Probe(Scope scope, Nest nest, AccessPath path, Optional<Lookahead> lookahead, Stage next) {
+    this.lookahead = lookahead;
     this.scope = scope;
     this.nest = nest;
     this.path = path;
@@ -81,7 +84,7 @@ final class Probe implements Stage {
    */
   IntPredicate rowsThatMayMatch(Table first) {
     makeIndex();
-    summaries = new ZoneFilter(scope, path, false);
+    summaries = new ZoneFilter(scope, path);
     Node test = summaries.testWithin(first);
     index.summarise(table, summaries);
     boolean[] admitted = new boolean[index.bucketCount()];
@@ -157,7 +160,7 @@ final class Probe implements Stage {
         && 2L * table.size() > 3L * index.bucketCount()
         && pairs * ROWS_PER_PAIR > table.size()
         && (batch.size() > 1 || pairs > table.size())) {
-      summaries = new ZoneFilter(scope, path, false);
+      summaries = new ZoneFilter(scope, path);
       index.summarise(table, summaries);
     }
     return summaries != null;
@@ -188,7 +191,7 @@ final class Probe implements Stage {
       }
     }
     if (hot > 0) {
-      zones = zones != null ? zones : new ZoneScan(scope, nest, path, index, pairing);
+      zones = zones != null ? zones : new ZoneScan(scope, nest, path, index, pairing, lookahead);
       zones.scan(batch, selected, buckets, hot);
     }
     pairing.flush(batch);

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.join.scan;
 
+import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalar.StateAttribute;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A join's conditions, restated for many rows of a table at once: each part that reads only the row
@@ -75,25 +78,44 @@ final class ZoneFilter {
 
   private final Scope outer;
   private final Table table;
-  private final AccessPath path;
+  private final List<Scalar> tests;
   private final Map<Object, Summary> summaries = new LinkedHashMap<>();
   private final List<Node> ofCases = new ArrayList<>();
   private final Batch meetings = new Batch();
   private final boolean confirms;
   private final Node test;
   private final int cost;
+
+  /** Null unless it looks ahead. */
+  private final Table partners;
+
+  private final Function<Scalar, Node> ofPartners;
+  private final List<BoundName> unknownNames;
   private int[] caseOfRow;
   private int[] zones;
   private int zoneCount;
 
+  ZoneFilter(Scope outer, AccessPath path) {
+    this(outer, path, false, Optional.empty());
+  }
+
   /** Only if it {@code confirms} does it take any trouble over {@link #admitsAll}. */
-  ZoneFilter(Scope outer, AccessPath path, boolean confirms) {
-    this.confirms = confirms || Lists.any(path.zoneTests(), ZoneFilter::deniesOrder);
+  ZoneFilter(Scope outer, AccessPath path, boolean confirms, Optional<Lookahead> lookahead) {
+    this.ofPartners = lookahead.flatMap(Lookahead::hulls).orElse(null);
+    if (ofPartners == null) {
+      this.partners = null;
+      this.tests = path.zoneTests();
+      this.unknownNames = path.unknownNames();
+    } else {
+      this.partners = lookahead.orElseThrow().partners().table();
+      this.tests = Lists.concat(path.zoneTests(), lookahead.orElseThrow().tests());
+      this.unknownNames = Lists.concat(path.unknownNames(), partners.names());
+    }
+    this.confirms = confirms || Lists.any(tests, ZoneFilter::deniesOrder);
     this.outer = outer;
     this.table = path.table();
-    this.path = path;
-    this.test = compile(Scalars.and(path.zoneTests()), null);
-    this.cost = Scope.costOf(Scalars.and(path.zoneTests()));
+    this.test = compile(Scalars.and(tests), null);
+    this.cost = Scope.costOf(Scalars.and(tests));
   }
 
   /** Then a zone is dropped where its rows are surely in order. */
@@ -111,7 +133,7 @@ final class ZoneFilter {
    * it before any zone is added.
    */
   Node testWithin(Table cases) {
-    return compile(Scalars.and(path.zoneTests()), cases);
+    return compile(Scalars.and(tests), cases);
   }
 
   /** Adds so many zones with no rows, and returns the number of the first. */
@@ -171,12 +193,15 @@ final class ZoneFilter {
     if (scalar instanceof Scalar.Literal) {
       return outer.compile(scalar);
     }
-    if (cases == null && JoinOrder.isKnown(scalar, path.unknownNames())) {
+    if (cases == null && JoinOrder.isKnown(scalar, unknownNames)) {
       ofCases.add(outer.compile(scalar));
       return new Known(ofCases.getLast());
     }
     if (table.determines(scalar)) {
       return summaryOf(scalar, table);
+    }
+    if (partners != null && partners.determines(scalar)) {
+      return summaries.computeIfAbsent(scalar, _ -> new Summary(ofPartners.apply(scalar)));
     }
     if (cases != null && cases.determines(scalar)) {
       return summaryOf(scalar, cases);
