@@ -43,6 +43,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [deciding-less](deciding-less.md) | flows with no network, laws that are never kept, lowest labels first, and clocks only on demand |
 | | [waiting-for-memory](waiting-for-memory.md) | keys fetched in blocks, costs that only some seeds show, and ten tunings that gained nothing |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
+| | [join-cliffs](join-cliffs.md) | aggregates before the fan-out, running aggregates, and zones that see their partners; the dearest questions left |
 | | [pruning](pruning.md) | which rules stay, and why none counts on its place in the table |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |
 | | [conservation](conservation.md) | laws by induction over events, and loops that visit only a key's holders |
