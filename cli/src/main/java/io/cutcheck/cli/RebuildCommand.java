@@ -63,6 +63,10 @@ final class RebuildCommand implements Callable<Integer> {
           accepted.isPresent()
               ? cluster.acceptBatches(accepted.get())
               : cluster.rebuild(backup, force);
+      if (accepted.isEmpty() && !force && backup.isEmpty()) {
+        // Exit 0 vouches for every call, and only a cluster that serves can look a receipt up.
+        cluster.get("/v1/cluster/position");
+      }
       spec.commandLine().getOut().println(report.path("message").asText());
       return ExitCode.OK.number();
     } catch (ClusterException e) {

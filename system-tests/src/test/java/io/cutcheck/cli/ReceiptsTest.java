@@ -67,7 +67,9 @@ class ReceiptsTest {
       assertThat(alarms(api)).singleElement().asString().contains(LACKS);
       assertThat(api.get("/metrics").text()).containsPattern("cutcheck_alarms_total [1-9]");
 
-      assertThat(rebuild(cluster).out()).contains("nothing was changed", "--force");
+      assertRefused(tryRebuild(cluster));
+      assertThat(api.persist("POST", "/admin/rebuild", new byte[0]).is(200).text())
+          .contains("nothing was changed", "--force");
       assertRefused(gate(cluster));
       assertThat(rebuild(cluster, "--force").out()).contains("in doubt");
       cluster.awaitReady(0);
@@ -144,7 +146,7 @@ class ReceiptsTest {
       if (with.contains("rebuild")) {
         Api api = cluster.api(0);
         Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
-        rebuild(cluster);
+        assertRefused(tryRebuild(cluster));
       }
       cluster.awaitReady(0, 1, 2);
 
@@ -225,11 +227,15 @@ class ReceiptsTest {
   }
 
   private static Ran rebuild(TestCluster cluster, String... flags) {
-    var words = new ArrayList<>(List.of("cluster", "rebuild", "--server", cluster.servers()));
-    words.addAll(List.of(flags));
-    Ran ran = cutcheck(words.toArray());
+    Ran ran = tryRebuild(cluster, flags);
     assertThat(ran.exit()).as(ran.err()).isZero();
     return ran;
+  }
+
+  private static Ran tryRebuild(TestCluster cluster, String... flags) {
+    var words = new ArrayList<>(List.of("cluster", "rebuild", "--server", cluster.servers()));
+    words.addAll(List.of(flags));
+    return cutcheck(words.toArray());
   }
 
   private static Receipt receiptOfAWrite(Api api, String suite) {
