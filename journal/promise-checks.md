@@ -728,3 +728,41 @@ A look at the disks is not atomic, and in seed 130105 a pack that was written ag
 
 **In seed 880102, 64 deleted runs were still on three disks after 116 s**, and 97 s after the last fault, which was a full disk. Three nodes had set a pack aside as unknown to the catalog.
 If that was a pack which a failed rewrite left, it keeps such bytes for `--retention`. It was not repeated.
+
+## The new rules of 4.0
+
+A tester who had written none of them followed the manual on real processes, on four cores of a busy machine. The rules touch P14, P21, P22, P28, P43, P53, P54, P63, P105, P106, P108, P110, P113, P114, P118, P127 and P133.
+The trials by hand ran on `5d572530`, without load, and their scripts are not kept.
+
+| tried | held |
+| --- | --- |
+| `init` with one keeper of three, three at once, again, and beside a member with data (P105) | one cluster is founded, and only when asked |
+| all disks put back, with and without a reboot; a paused node; made-up receipts; a forced rebuild; two clusters on one port in turn (P105, P108) | without a reboot the cluster stops. With one, the command exits with 4, also once the position is reached again. Other clients go on |
+| eleven plain removals and edits, late mutes after a resolution, and odd positions (P53, P110) | 428, 400 or 503 |
+| one zone of three lost and replaced; one machine of two lost, restarted alone, retired and replaced (P118) | a machine that is alone reads, and acknowledges nothing. No log was lost |
+| an upgrade from three nodes of 3.1, first beside an older one, then killed three times within a second of an election (P114, P133) | 159 runs came back byte for byte, with nights and a mute. No log shows that a kill fell inside the conversion |
+| over 100 gates: resolutions, mutes, merges, causes, followers, short nights, shards, `--since`, readers, `--strict`, 1,399 fingerprints in one issue (P21, P43, P113, P127) | the exit code, the digest and the JUnit file agreed, wherever the answer is one that is recorded |
+| some 80 commands on other files, `--ignore`, a manifest's skew, `default=` and `verify` without a suite (P14, P22, P28) | no log was left out in silence, and no verdict was wrong |
+
+| found | state |
+| --- | --- |
+| [an old open bug left the digest](bugs/old-open-bug-leaves-the-digest.md), and went on excusing its return | fixed |
+| [a rebuild exited with 0 against its client's own receipt](bugs/rebuild-vouches-against-its-own-receipt.md) (P106) | fixed |
+| of the 94 keys that 3.1 gives its own suites' fixtures, 23 differ in 4.0, so older nights and mutes don't excuse those | [an upgrade step](../docs/upgrading.md#from-30-or-31) |
+| [the cause `other reasons` is never open](bugs/cause-other-reasons-is-never-open.md) | open |
+
+These follow the documents, but may surprise:
+
+- With two blank keepers beside one that has the cluster, `init` waits out its patience and exits with 4, not with 2. It founds nothing.
+- A drain that begins within seconds of its node's death waits for that node, and prints only how many copies are left. A second drain ends the wait.
+- A manifest's `skew` bounds an included question, even if the including file has a wider one at its top. `verify` without `--suite` takes a verdict's `skew` on trust, also against the manifest, and does not say so.
+- Runs that are added to a line's last night after a resolution are still excused, since that night is compared with the line before it.
+
+Two recorders with judges of their own then held clients' calls against the promises, while nodes were killed, paused, cut off and given old or empty disks:
+
+| commit | seed | record | result |
+| --- | --- | --- | --- |
+| `5d572530` | 400117 | four nodes, 7,725 entries and 12 faults, with gates, mutes, tokens and hooks | no rule broken, of 35 tried |
+| `976f4424`, with the fix of the rebuild | 400118 | five nodes, 10,637 racing calls and 16 faults, with late calls and a lost catalog | no rule broken, of 32. That is 41 promises kept, and the rest untried |
+
+Neither judge has a rule on receipts, `init`, `--resolve` or declared machines, so those were not tried under load. Nor was a bucket, the page or a Kubernetes install tried at all.
