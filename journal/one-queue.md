@@ -47,7 +47,7 @@ Any node takes the call, and sends its workers' calls on together, as `RequestBa
 
 Time spent waiting for a run's bytes lowers the pace too. A worker that has been slow must measure its pace while idle, or it never counts as quick again; `PaceProbe` does that for keepers.
 
-**Fair shares.** The next job is the oldest of the line that holds the fewest cores. That needs no costs either. Taking turns by jobs gave a pull request's small runs 2.9 times their time alone, beside a night of large ones. Origins stay classes above the lines, with the shares of [today's scheduler](sharing-a-node.md).
+**Fair shares.** The next job is the oldest of the line that holds the fewest cores. That needs no costs either. Taking turns by jobs gave a pull request's small runs 2.9 times their time alone, beside a night of large ones, in one history. Origins stay classes above the lines, with the shares of [today's scheduler](sharing-a-node.md).
 
 **Not yet in the core:** origins; a worker's memory, against `RunFacts.leastMemoryBytes`; a node's preference for the runs that it holds, among the first few of a line; small jobs by the pack; counting silences; the pause of a job that is set aside.
 A search's units become jobs that live only in memory, in their job's line. `PendingUnits` already lets the first outcome win.

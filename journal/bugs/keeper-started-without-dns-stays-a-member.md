@@ -20,7 +20,7 @@ Refusing to start would also stop every node whose list names a keeper that is g
 
 ## Test
 
-`LateNameTest`, which failed without the fix.
+`LateNameTest`, which failed without the fix. Three real keepers were ready 15 s after their names resolved again.
 
 ## Cost
 

@@ -24,6 +24,9 @@ So three keepers hand over at most twice in ten minutes, unless they are restart
 | the bucket answers everybody after 1.7 s | none |
 | whoever leads is slow, for nine minutes | two |
 
+Real nodes were tried once each, on a busy machine. Of three, a leader that ran for 4 ms in every 100 stepped down within 4 s, and the slowest upload meanwhile took 0.9 s.
+Five at 22 runs a second decided 966 of 967 in the 45 s of that fault. The first case, of 45 runs a second on one-core nodes, was not repeated.
+
 The first threshold for a block was 400 ms. It missed the starved leader of the simulation, where work costs no time and only each wake-up is late.
 The simulated ZooKeeper looks at a session only at intervals, and so took a starved node for a dead one: the first test passed for that reason. A starved node now pings it.
 
