@@ -47,8 +47,12 @@ They include the rules, the search and the checker. The method `windows` only ge
 | gossip, 48 and 100,000 | stale pairs | 1,721, by `windows` | 26 |
 | | equal vectors, other totals | **open**, as in the prototype | 65 |
 | chains, 128 and 200,000 | far behind | 12, by `windows` | 18 |
+| yardstick, 512 and 2 million | busy with no mail; full inboxes; all have work | 246; 283; `held`, by `windows` | 43; 61; 16 |
+| | crossing | **open**: too large to write out, at least 22, no upper bound | 16 |
+| handover, 512 and 2 million | in two cells; stale tunnels; requests to loaded | 268; 206; 19, by `windows` | 44; 64; 30 |
 
-All nine were confirmed in full. Five more questions of these suites never reached the windows.
+All 15 were confirmed in full. Six more questions of these suites were decided without windows, and one `definitely` stayed open.
+Not tried: the large runs of chains and edges, Tollgate, payments and fulfilment. 3.1 was not timed beside these, and neither were the shipped suites.
 
 **Tests.** Forced on for small runs, the windows gave brute force's value, or an interval around it when cut short. Of 10,074 true and barely false claims the checker misjudged none, and left 23 open within the test's steps.
 Of 355 bugs planted in `verify.solved`, those claims showed 251, of which 61 confirmed a false claim. 90 changed no finding, and 14 were not reached. Nobody has yet gone through the 90 to see that each only costs time.
