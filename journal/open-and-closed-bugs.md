@@ -40,6 +40,18 @@ A bug has its first rate for seven nights of 200 runs, and then a pull request h
 
 The sixth row is what the tests for thin surges bought. They are gone, and with them the fixes for a [fading bug](bugs/fading-bug-hides-spread-surge.md) and a [thin fading bug](bugs/thin-surge-passes-beside-a-thin-fading-bug.md): such a surge may never show, unless the other bug was low for some nights before it.
 
+## Bands
+
+Giving those two fixes up was a mistake: a second reader restored their seven cases, and ten fingerprints that went from 10 runs of 100 to 50 passed. The same test now also judges *bands*: a question's fingerprints with 1 to 3 failures, 4 to 15, and so on.
+
+| a band goes by | |
+| --- | --- |
+| the allowance's counts, as in 3.1 | picks those that were low by chance, which then seem to rise. No bound follows. Not built |
+| **the counts of the batch and the allowance together** | Fisher's test is conditional on those totals, so the choice is free. Exact only if the allowances are of the same nights |
+
+The bands take the last 1 / 1,000 of the bound, so no other test is blunter. All seven cases pass. In `MonthsOfNightsTest`, unchanged code then fails by chance in 2 of 4,320 gates, and with 200 fingerprints in 4 of 8,640. With each fix resolved it misses 0 of 2,990 regressions.
+More failures can move a fingerprint to another band, so a gate that only a band fails may pass with more. The table above was not measured again.
+
 ## Simulated months
 
 `SimulatedProject`, seeds 41000 to 41004, on which nothing was tuned but the choice above: 30 months and about 2,500 gates in each row. The workloads are my own invention. Histories differ a little, since a bug is fixed only once it is reported.

@@ -283,6 +283,7 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 
 | was | why it can't stand | now |
 | --- | --- | --- |
+| `pinned-run-blocks-new-batch`, with `CUTCHECK_LINE` set | a bug in 1 run of 1, and then in 0 of 1, is still open, so its second failing batch is excused before the case begins. Without the variable the script exits 0 | `RunIdentityTest`, unchanged, has two pinned runs. Nobody else has checked this |
 | `rare-return-passes` | its counts are those of unchanged code too, so it still passes unless the fix is stated | `OpenAndClosedTest.oneRunWithAResolvedBugFailsUntilANightHasReportedIt` has the same counts, with `--resolve`. [Other changed tests](open-and-closed-bugs.md#tests-that-changed) |
 
 ## A second reading of the tests of 4.0
@@ -309,7 +310,7 @@ Nobody else has checked what this reading itself has changed.
 
 | test | what passes or happens now |
 | --- | --- |
-| `RegressionsTest`'s three tests of a surge beside a fading bug. One was deleted | **two mended false passes are back**, since rates get one test. Ten fingerprints go from 10 runs of 100 to 50, and the gate passes. All seven cases are restored as they were, and expected to fail; it is a known issue |
+| `RegressionsTest`'s three tests of a surge beside a fading bug. One was deleted | **two mended false passes are back**, since rates get one test. Ten fingerprints go from 10 runs of 100 to 50, and the gate passes. All seven cases are restored as they were, and pass since the rule has [bands](open-and-closed-bugs.md#bands) |
 | its late way of a bug and its spread surge under a mute, `NightComparisonTest`'s faint returns, `LinesTest.deletingABatch…` | an unresolved bug returns unnoticed for longer: 4 of 4, 0 of 4 and 4 of 4 passes. The new cases pin the level from both sides |
 | the two cases of undecided runs before a return | those runs count for nothing, where 3.1 took them for failed. Both cases still tell that from counting them as passed |
 | `MonthsOfNightsTest` on unresolved returns | up to 2% of regressions may pass, and 10% in the hard workload, where only faint ones could. No limit is left on the absence before a miss, nor on the gates that fail for a returned bug's other fingerprints, which reach 36 of 2,014 where each fix is resolved. It is stricter on alarms by chance |

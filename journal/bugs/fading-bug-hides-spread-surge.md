@@ -14,13 +14,13 @@ Only the question's total showed the surge, and that had hardly moved.
 
 ## Fix
 
-This was the fix of 3.1. [The present rule](../open-and-closed-bugs.md#dividing-the-level) has given it up for a bound on false alarms.
+This was the fix of 3.1. The present rule has [bands](../open-and-closed-bugs.md#bands) in its place.
 
 A question's rarer fingerprints are also judged together: those that never had 4 runs of a night, or 16, and so on. Likewise a mute's. The groups don't depend on the batch, so more failures still can't make it pass.
 
 ## Test
 
-`RegressionsTest.norDoesACommonerBugThatFadesMeanwhile`, whose two cases are expected to fail again.
+`RegressionsTest.norDoesACommonerBugThatFadesMeanwhile`.
 
 ## Cost
 

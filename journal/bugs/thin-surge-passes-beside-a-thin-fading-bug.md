@@ -14,7 +14,7 @@ No fingerprint surges by itself, and their sum falls.
 
 ## Fix
 
-This was the fix of 3.1. [The present rule](../open-and-closed-bugs.md#dividing-the-level) has given it up for a bound on false alarms.
+This was the fix of 3.1. The present rule has [bands](../open-and-closed-bugs.md#bands) in its place.
 
 `ThinSurge` counts the fingerprints that have risen, and takes nothing off for those that fell. They escalate if there are more of them than chance gives among so many. Lines, mutes and `--since` all use it.
 
@@ -22,7 +22,7 @@ Judging every subset by its sum would fail nearly every night of a question with
 
 ## Test
 
-`RegressionsTest.norOneThatIsSpreadAsThinly` and `evenIfTheSurgingOneWasMostlyFixed`, whose five cases are expected to fail again.
+`RegressionsTest.norOneThatIsSpreadAsThinly` and `evenIfTheSurgingOneWasMostlyFixed`.
 
 ## Cost
 

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * the true rate is, and the shares of all fingerprints add up to one. To fail on a fingerprint's
  * rate, the gate must find it above one of two counts: its mute's, or else its line's. That gives 2
  * / 1,000. A question's muted and its other fingerprints together, each against two counts, give 4
- * / 2,000. That a bug's first night was picked for having it only raises its allowance. An absence
- * only gets less likely as it lasts, so a bug is closed at some gate only if its absence is
- * unlikely at that very gate: one test for each, however many nights have looked, and 1 / 200 for
- * all. The sum is 9 / 1,000.
+ * / 2,000, and their bands 4 / 4,000. That a bug's first night was picked for having it only raises
+ * its allowance. An absence only gets less likely as it lasts, so a bug is closed at some gate only
+ * if its absence is unlikely at that very gate: one test for each, however many nights have looked,
+ * and 1 / 200 for all. The sum is 1 / 100.
  *
  * @param fingerprints by question, how many of its fingerprints are tested
  */
@@ -39,6 +39,11 @@ record ErrorBudget(Map<String, Long> fingerprints) {
   /** For several fingerprints of one question together. */
   Chance ofJointRate() {
     return new Chance(shareOfQuestion() / 2000);
+  }
+
+  /** For one of so many bands of them. */
+  Chance ofBand(int bands) {
+    return new Chance(shareOfQuestion() / 4000 / Math.max(1, bands));
   }
 
   Chance ofAbsence(Bug bug) {

@@ -15,8 +15,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -102,14 +104,44 @@ final class GateDecision {
     return print.equals(print.withOtherReasons());
   }
 
-  /**
-   * A surge may be spread over many. Those that are alarming already bring no blame on the rest.
-   */
+  /** A surge may be spread over many, and others of the question may fade meanwhile. */
   private void holdTogether(
       List<Bug> bugs, Function<List<Bug>, AllowedRates> allowance, Consumer<Bug> blame) {
-    if (bugs.size() > 1 && exceeds(bugs, allowance)) {
+    if (bugs.size() < 2) {
+      return;
+    }
+    blameIf(some -> exceeds(some, allowance), bugs, blame);
+    for (Function<AllowedRates, Rate> count : AllowedRates.COUNTS) {
+      Function<List<Bug>, Rate> allowed = allowance.andThen(count);
+      Collection<List<Bug>> bands = bands(bugs, allowed);
+      Chance chance = budget.ofBand(bands.size());
+      for (List<Bug> band : bands) {
+        blameIf(some -> chance.exceeds(tonight.rate(some), allowed.apply(some)), band, blame);
+      }
+    }
+  }
+
+  /**
+   * Those that are about as common: with 1 to 3 failures, 4 to 15, and so on. That counts the batch
+   * and the allowance together, which Fisher's test takes as given, so the choice biases no test.
+   */
+  private Collection<List<Bug>> bands(List<Bug> bugs, Function<List<Bug>, Rate> allowed) {
+    Map<Integer, List<Bug>> bands = new TreeMap<>();
+    for (Bug bug : bugs) {
+      int failures = tonight.rate(List.of(bug)).failed() + allowed.apply(List.of(bug)).failed();
+      bands
+          .computeIfAbsent(Integer.numberOfLeadingZeros(failures) / 2, _ -> new ArrayList<>())
+          .add(bug);
+    }
+    bands.values().removeIf(band -> band.size() == 1 || band.size() == bugs.size());
+    return bands.values();
+  }
+
+  /** Those that are alarming already bring no blame on the rest. */
+  private void blameIf(Predicate<List<Bug>> exceed, List<Bug> bugs, Consumer<Bug> blame) {
+    if (exceed.test(bugs)) {
       List<Bug> quiet = bugs.stream().filter(bug -> !isAlarming(bug)).toList();
-      if (!quiet.isEmpty() && exceeds(quiet, allowance)) {
+      if (!quiet.isEmpty() && exceed.test(quiet)) {
         quiet.stream().filter(bug -> tonight.rate(List.of(bug)).failed() > 0).forEach(blame);
       }
     }

@@ -126,8 +126,7 @@ class RegressionsTest {
     }
 
     assertThat(gate(PULL, 100, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1)).isZero();
-    // Expected to fail: journal/bugs/fading-bug-hides-spread-surge.md.
-    assumeThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isOne();
+    assertThat(gate(MAIN, 100, 2, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5)).isOne();
   }
 
   @ParameterizedTest
@@ -139,9 +138,8 @@ class RegressionsTest {
     }
 
     assertThat(gate(PULL, 100, tenWaysAndOthers(2, 0))).isZero();
-    // Expected to fail: journal/bugs/thin-surge-passes-beside-a-thin-fading-bug.md.
-    assumeThat(gate(new Baseline(null, null, "b1"), 100, tenWaysAndOthers(4, 0))).isOne();
-    assumeThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
+    assertThat(gate(new Baseline(null, null, "b1"), 100, tenWaysAndOthers(4, 0))).isOne();
+    assertThat(gate(MAIN, 100, tenWaysAndOthers(4, 0))).isOne();
   }
 
   @Test
@@ -149,8 +147,7 @@ class RegressionsTest {
     nights(7, 400, IntStream.generate(() -> 5).limit(20).toArray());
     nights(7, 400, IntStream.range(0, 20).map(way -> way < 10 ? 1 : 5).toArray());
 
-    // Expected to fail: journal/bugs/thin-surge-passes-beside-a-thin-fading-bug.md.
-    assumeThat(gate(MAIN, 400, tenWaysAndOthers(4, 0))).isOne();
+    assertThat(gate(MAIN, 400, tenWaysAndOthers(4, 0))).isOne();
   }
 
   @ParameterizedTest
