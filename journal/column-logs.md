@@ -1,6 +1,6 @@
-# Column logs: a specification for review
+# Column logs
 
-**State: a draft that nobody has reviewed. The product neither reads nor writes it.** Once released, every later version must read it, so the [open questions](#open-questions) come first.
+[The manual](../docs/column-logs.md) has the specification. The draft that was reviewed is this file in commit 583b4674.
 
 **Problem.** Taking a run in is about 60% of its cost, and most of that is decompressing and parsing JSON. A [prototype](trials/column-logs/prototype/README.md) compared encodings on one payments run
 (563 MB of text), against 3.1, on a busy machine:
@@ -15,182 +15,43 @@
 
 [stored-form](stored-form.md) turned columns down because a node had to make them, and they lacked ids and `meta`. These are written by the producer, and hold the whole log.
 
-## Principles
+## The review
 
-1. **A column log stands for one JSON Lines log,** and every rule of [the log format](../docs/log-format.md) applies to that. Only spelling is lost: spaces, escapes, the order of names, how a number
-   is written, empty `set`, `data` and lists, and whether `seq` was there. The order of events, of messages, of receipts and of a patch's keys is kept.
-2. **Things are equal if their text is.** Indexes, counters and integer keys are abbreviations that a writer may use or not. Two spellings of one id or key never make two ids or keys.
-3. **Nothing is optional for a reader.** An unknown version, flag, kind or type is a rejection. Whatever a reader passed over could be an event that decides a verdict.
-4. **A writer needs no library,** beyond CRC-32. Compression is optional.
+The draft was reviewed by writing `verify`'s decoder from its text alone. That decoder read the draft's example, and 2,000 random logs from the Java encoder, at the first try. Both have one author, so the
+engine's decoder and the other three encoders are the real test of the text. **No byte of the file changed.** The tape was replaced.
 
-## The file
-
-It is named `<process>.cut`, or `<process>.cut.zst` if all of it is under zstd, in any number of frames.
-
-    file   = header block+
-    header = 89 43 55 54 0D 0A 00, u8 version, u8 source
-    block  = u32 length of body, u32 checksum, body
-    body   = u8 flags, events before, events, string count, texts, column count, column*
-    column = u8 kind, u8 type, [name], entry count, owners, lanes of that kind
-    lane   = signed start, u8 width, width × count bytes
-    texts  = a plain lane of lengths, then the bytes end to end
-
-`u32` is little-endian. Other numbers are LEB128 varints of at most 64 bits, in their shortest form. A signed one is zigzagged: 0, −1, 1, −2 become 0, 1, 2, 3.
-
-- **Version** is 1.
-- **Source** is 0 unless the log was converted on its way to a cluster. Then 1, 2 and 3 say that its name ended in `.jsonl`, `.jsonl.zst` or `.jsonl.gz`.
-- **Checksum** is the CRC-32 of zlib over the header, and the length and body of every block up to and including this one. So a writer continues it from the previous block's.
-- **Events before** is the number of events in earlier blocks, and stands for `seq`.
-- **A block** may have no events. It refers to no other block's strings or values, and has no bytes after its last column.
-
-| flag | |
+| what had to be guessed | the page now says |
 | --- | --- |
-| 1, *init* | the log has an `init` line. First block only |
-| 2, *end* | stands for the `end` line. No byte follows this block |
-| 4, *open* | a [tape](#a-tail-that-survives-kill--9) continues this block. Not with *end*. A log whose last block is open is `truncated` |
+| does the running checksum cover earlier checksums? | no |
+| is a name a lane, a text or a varint? Are two names equal by index or by text? | a varint; by text, since strings may repeat |
+| are "strings" in the table of columns texts or indexes? | indexes |
+| how many numbers has each of a map's four lanes? May an integer key be negative? | spelled out; yes |
+| what is "a message of the block"? | an entry of its `send` column |
+| do counters run on from block to block? May a prefix be empty? | no; yes |
+| may a lane be wider than it needs to be? In what order are columns of one kind? | yes; any |
+| may a character span two texts? | no |
+| how does a writer keep a large event from making a full block too heavy? | it gets a block of its own |
 
-### Lanes
+Considered and left: Java's `CRC32` can't be given a state, so a checksum that begins with the previous one's four bytes would have been handier. Five lines work round it, and the other three languages need nothing.
+Kinds 1 and 10 and *source* serve only `convert` and `submit`, and cost a writer nothing.
 
-A lane holds unsigned numbers `u` of `width` bytes, from 0 to 8: first all their lowest bytes, then all their second bytes, and so on. With width 0 all are 0. Its count follows from
-what came before, and a lane whose count is 0 takes no bytes at all. Arithmetic wraps at 64 bits, and values are signed.
+### The tape
 
-- **Plain:** the value is `start + u`.
-- **Delta:** it is the previous value, at first `start`, plus `u` unzigzagged.
+The draft's tape had a grammar of records, two slots, a checksum of its own, a lock, and a way to grow. Each of four libraries would have had to write those records and to read them, and so would `check` and `verify`.
+Now **a tape holds ordinary blocks of one event each,** and one word says how many bytes of the file and of the tape make the log. Sealing is a concatenation, which needs no encoder and no decoder of columns.
+It costs a second encoding of each event, and a killed process's last events stay about as large as JSON.
 
-Values of type 0, integer, are a delta lane. Those of type 1, boolean, are a plain lane of 0 and 1. Those of type 2, string, are a plain lane of indexes, from 0, into the block's strings, as a name is one.
-The list of strings may have repeats, and strings that nothing uses.
+The lock went too. 3.1 lets a log be resumed while its first writer is still there, and a Python log be handed to a child. So the sealer sets `taken`, and a writer that finds it set after its commit marks its log.
 
-**Text is WTF-8:** UTF-8, in which a surrogate that is no half of a pair may stand as three bytes, `ED A0 80` to `ED BF BF`. That is what the JSON reader makes of `"\ud800"`.
-A high one directly before a low one is `malformed`, since the pair has a four-byte form, and one string must not have two.
+### Questions 3, 6, 7 and 8
 
-### Columns
+3. **Commands read a tape in a folder.** A 3.1 harness could kill every process and check the folder unsealed, and with blocks on the tape that takes a few lines. A tar is not looked into, since a tape may come before its log.
+6. **No packed ids.** 25,000 random UUIDs take 18.4 bytes each under `zstd -1` as text, and 16.0 packed. That saves 13% of one lane, for a second spelling in every decoder.
+7. **Mapped, with JSON as the way out.** Two positioned writes an event would cost more than 3.1's one, which is 1.4 µs of its 1.8. Real kills lose nothing on ext4. No network file system or sandbox was tried.
+   Windows can't delete a mapped file, so the libraries write JSON there.
+8. See [the writers](#the-writers).
 
-Columns come in the order of their kinds, and each has at least one entry. Kinds 7 to 9 have a name. A block has at most one column of each other kind, one field of a name, and one variable or map of a name.
-So a writer that is given a second type for a name refuses the value, or starts a block and leaves the `type_conflict` to the reader.
-
-Each entry has an *owner*: an event of the block, from 1, or for a field a message of the block, from 1. Owner 0 is `init`, for variables and maps in a block with that flag.
-`owners` is a plain lane of gaps, none negative, whose running sum gives them. Only kinds 4, 5, 6 and 9 may repeat an owner. The type is 0 unless the table says otherwise.
-
-| kind | holds | type | lanes |
-| --- | --- | --- | --- |
-| 0 | `ts` | decimal places `p`, up to 18 | floors, delta. If `p` > 0, fractions, plain, from 0 to 10^`p` − 1 |
-| 1 | any `ts` | | texts, each a JSON number. No event has both kinds of `ts` |
-| 2 | `label` | | strings |
-| 3 | `meta` | | texts, each one JSON value in plain UTF-8 with no line feed, by the grammar that a JSON log's `meta` has |
-| 4 | `send` | | ids; then `to`, as strings |
-| 5, 6 | `recv`, `recv_again` | | ids |
-| 7 | a field | 0 to 2 | values |
-| 8 | a variable | 0 to 2 | values |
-| 9 | a map | 0 to 2; 3 if and only if it has no put | operations, plain; integer keys, delta; other keys, as strings; the values of the puts |
-| 10 | blank lines just before the event | | how many, plain, from 1 to 2³² − 1 |
-
-**Timestamps.** Kind 0 means floor + fraction / 10^`p`, so −0.5 is −1 and 5. That is how a trace holds them, and it keeps seconds with a decimal fraction as cheap as two integers.
-Kind 1 is for the rest, such as `1e-19` and numbers beyond 64 bits. No binary float occurs anywhere: a writer that has one takes the digits that it would have written in JSON.
-
-**Ids** are three parts.
-
-1. A plain lane with an entry for each id: 0 if it is *whole*, or else 1 plus the index of its *prefix*, which must not end in an ASCII digit.
-2. A plain lane with an entry for each id that has a prefix: the zigzagged difference of its *counter* from the previous one with that index in this column, at first 0. A counter is from 0 to 10¹⁸ − 1.
-3. Texts, with each whole id. None is empty.
-
-An id is its prefix and then its counter in decimal, so `n1:17` can be split in just one way, and `m007` in none. Any id may be written whole, and a UUID should be, even if it ends in a digit.
-If all of a run's ids are split and each prefix's counters are dense, a reader can link them by position. Otherwise it spells them out for the partitioned join that JSON uses. That also covers a run with both kinds of log.
-
-**Maps.** The operations are 0 put and 1 remove with an integer key, 2 put and 3 remove with a string key, 4 `null` and 5 `{}`. The last two stand alone in their event, and no event has a key twice.
-An integer key abbreviates its decimal text, so 7 and `"7"` are one key.
-
-### An example
-
-```jsonl
-{"init":{"up":false}}
-{"ts":1.5,"send":[{"id":"m1","to":"b"}]}
-{"ts":2,"set":{"up":true}}
-{"end":2}
-```
-
-```
-89 43 55 54 0d 0a 00  01  00            version 1, no source
-32 00 00 00  cd ec 2d b5                50 bytes; checksum
-03  00  02                              init and end; no events before; 2 events
-03  02 01 00 00 01  6d 62 75 70         3 strings, of lengths 1 + (0, 0, 1): m, b, up
-03                                      3 columns
-00 01 02  02 00                         ts with 1 place, 2 entries; gaps 1, 1
-          02 01 00 02  00 01 05 00      floors 1, 2; fractions 5, 0
-04 00 01  02 00                         send, 1 entry; gap 1
-          02 00  04 00  02 00           prefix m; counter 0 + 1; to b
-08 01 02 02  00 01 00 02                a boolean variable, up, 2 entries; gaps 0, 2
-          00 01 00 01                   false, true
-```
-
-## Lines and rejections
-
-An event's **line** is its number, plus 1 if the log has `init`, plus all blank lines before it. `init` is on line 1, and `end` follows the last event. That is where `convert --to jsonl` puts them.
-The **file** is the log's own name, or the one that *source* gives. Source is a number and not a name, so a log can't bring text of its own into messages.
-A log with blank lines before `init` is uploaded as JSON.
-
-A witness quotes an event as JSON without spaces, in this order: `seq`, `ts`, `label`, `recv`, `recv_again`, `send`, `set`, `meta`. Names in `set` and `data` are sorted bytewise.
-
-| fault | code | line |
-| --- | --- | --- |
-| the file ends inside its header or a block, has no block, or ends with an open one | `truncated` | none |
-| a wrong header or checksum, or any breach of this page's grammar | `malformed`, with the block's number and offset | none |
-| a later version | `malformed`, saying that a later cutcheck wrote it | none |
-| *events before* is wrong | `sequence_gap` | the block's first event |
-| a rule of the log format, such as `type_conflict` or `unknown_process` | as for JSON | the event's |
-
-Each log is read up to its first problem, as now. Within a block the checksum comes first, then the grammar, then the rule that is broken at the lowest event, and among those the first column's.
-A JSON line with two faults reports the one that is spelled first, which columns can't know. So **`submit` converts a run only if every log passes the stage of reading logs,** and else uploads it as it is.
-Links and cycles depend on no spelling. Either way a user gets the rejection that the JSON would have got, but for `too_large`, below.
-
-## Limits on hostile input
-
-A lane of width 0 holds any number of entries in two bytes, and a repeated value costs a trace no memory. So bytes alone don't bound the work. A block's **weight** is its length, plus its events, strings,
-columns and entries.
-
-| what | limit | checked |
-| --- | --- | --- |
-| a block's weight | 8 MiB. If it has one event or only `init`, 16 times `--max-line-bytes` if that is more, and under 2³¹ | for the length before the body is read; for each count before anything of that size is made |
-| all blocks' weights, and all JSON logs' bytes | `--max-log-bytes` | the same |
-| the lengths of all the strings and texts that one event uses, each time that it does | `--max-line-bytes` | only if the block's longest string times its entries could exceed it |
-| events, processes, memory, zstd's window and stretches with no text | as for JSON, with an id counted at its full length | in the code that both encodings share |
-
-- A buffer for a body grows as its bytes arrive, not by the length that it claims. The buffers of a block above 8 MiB count as the run's memory.
-- Every table of strings, keys or ids has a secret seed, as the JSON reader's have. A counter becomes an array's size only after the number of its prefix's messages has shown it to be dense.
-- Gaps are range-checked before they are summed, so that no sum wraps back into range.
-- Text that no event uses is validated, but gets no place in the trace.
-- A run may be within the limits on bytes as columns and beyond them as JSON. No limit changes a verdict.
-
-Writers should end a block at about 1 MiB.
-
-## A tail that survives kill -9
-
-Today each event goes to the operating system before its call returns. A block holds thousands of events, so until it is written they lie in `<process>.cut.tape`, a file that the writer maps into memory.
-Stores to it outlive the process, and need no system call. Every library can seal any other's folder, so the tape is specified too. It is never stored, and its version may change between releases.
-
-    tape   = 89 43 54 50 0D 0A 00, u8 version, u64 commit, slot, slot, record*
-    slot   = u64 bytes of the log, u64 its events, u32 its last checksum, u32 0
-    commit = bits 0 to 30: bytes of records; 31: which slot; 32 to 63: CRC-32 of that slot and those records
-
-| record | then |
-| --- | --- |
-| 0, end of event; 1, end of `init` | |
-| 2, the tape's next string | length, bytes |
-| 16 + kind | type, the name if the kind has one, and then one entry's values in the order of its lanes, without differences. Integers and counters are signed varints, other numbers are varints, and texts have a length. A map's entry has type 3 unless it is a put. A field belongs to the last message |
-
-1. **Start.** Write the tape in full, so that a full disk is an error now and no bus error later, with `init` as its first record. Lock it, and link it to its name, which must be free, as the log's must. Flush.
-2. **An event.** Append its records, and then set `commit`, by one aligned store with release order. An event that does not fit is preceded by a flush, and if need be by a longer tape.
-3. **Flush.** Cut the log to the slot's length, and append the records as an *open* block. Fill the other slot. Then set `commit` to that slot, with no records.
-4. **Close.** Flush, append an empty block with *end*, and delete the tape.
-5. **Seal, after a kill.** Take the lock. Cut the log to the slot's length, append the records as a block that is not open, and delete the tape. Under zstd that may be a frame of raw blocks, which needs no library.
-6. **Resume.** Seal. Then start, with a slot that describes the log, less a last empty block with *end*, and with no `init`.
-
-One word says what is in the log and what is on the tape, so a kill at any point leaves either the old state or the new one, and sealing can be killed and repeated.
-A power cut may lose events, as now, but must not invent any. So sealing refuses, and changes nothing, if `commit`'s CRC is wrong, if the log is shorter than the slot says or has another checksum there, or if more than one block follows.
-
-**Nothing but a tape ever shortens a log.** The earlier draft let sealing remove a torn block. But one flipped bit in a length makes all the rest of a file look torn, and the shorter log would have been sealed and passed.
-A writer without a tape marks no block open, and if it is killed inside a write its log stays `truncated`.
-
-## What changed from the prototype, and why
+## What the draft changed from the prototype, and why
 
 | the prototype | now | because |
 | --- | --- | --- |
@@ -204,9 +65,9 @@ A writer without a tape marks no block open, and if it is killed inside a write 
 | strings come last | first | a decoder can intern them before it meets their indexes |
 | 2²² entries a column | a weight for the block | there was no limit on columns |
 
-## What was tried
+## What was tried on the draft
 
-[`codec.py`](trials/column-logs/codec.py) follows this page, but for the rules that span blocks or logs, the limit on a line and oversized blocks. Its author also wrote the page, so it shows that the text can be implemented, and not that it is clear.
+[`codec.py`](trials/column-logs/codec.py) follows the draft, but for the rules that span blocks or logs, the limit on a line and oversized blocks. Its author also wrote the page, so it shows that the text can be implemented, and not that it is clear.
 
 - 2,000 random logs came back as they were, with lone surrogates, 64-bit extremes, odd ids and keys, `meta` and both kinds of `ts`.
 - All 70,928 single flipped bits in 20 of them were rejected. Of 8,866 ways to cut those short, only cuts between blocks were read, as logs without `end`.
@@ -224,21 +85,10 @@ The changes were not timed. The tape's running CRC adds a call for each event.
    from the stored run in encoding or in blocks, the node compares their events. That leaves an expired run, and one run sent under two names in two encodings. For those the client could send the JSON's
    digest, to be used only to refuse.
 2. **A stored tar may already have a file named `x.cut`,** which was ignored. It must stay so, or the run would no longer open. The run's row has to say which endings were logs when it was accepted.
-3. **Should `check` and `submit` read a tape?** A killed writer's JSON log can be checked without sealing. If the libraries write columns by default, a harness that relies on that gets `truncated`.
-   Proposed: those two commands replay a tape in memory, and a cluster never sees one.
 4. **If `submit` converts, the cluster's only copy is the converter's output,** and `GET /logs` returns columns to a program that expects JSON. Proposed: `verify`'s own decoder is held against the
    JSON in CI, and `/logs` converts back unless columns are asked for. What would it cost to compare each conversion with its source?
 5. **Can the lost order of names change a report?** Strings are numbered as they are first met. If a witness depends on those numbers, the assembler must number them in an order that no encoding affects.
-6. **Whole ids.** A UUID takes 36 bytes before zstd. A packed form would be a new version, so measure it before the first.
-7. **Is a mapped tape safe everywhere?** Network file systems and sandboxes may not keep a killed process's stores, and Python promises no ordered 8-byte store. The CRC turns that into a refusal, but not into the events.
-   A positioned write of the records and then of `commit` works anywhere, at two system calls an event.
-8. **512 logs in one simulator** have 512 tapes of a block's size. Smaller tapes make smaller blocks, which compress less well. Neither was measured.
 
-## What comes next, in order
+## The writers
 
-1. Have this page reviewed, by somebody who writes a decoder from it alone, and settle questions 1 to 6.
-2. Move the rules on types, repeated keys and destinations out of `LineParser` into `PartialTrace`, which a column decoder will then feed too. `LogGroup.parse` is the one place that chooses a log's reader.
-   The prototype's 0.62 s came from adding whole lanes and linking by position, so `ColumnBuilder` and `MessageLinker` need such entries. Time JSON before and after.
-3. The decoder, with fuzzing against the JSON reader; `LogLines`, `MemoryEstimate`, `Archive.matters` and `Compression`; `convert`.
-4. A decoder of its own in `verify`. Only then may the product accept the files.
-5. The writers, with one set of conformance cases; then `submit`.
+Not measured yet.

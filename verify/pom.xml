@@ -22,6 +22,11 @@
       <artifactId>cutcheck-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-log</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

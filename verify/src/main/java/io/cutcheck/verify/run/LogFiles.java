@@ -32,7 +32,7 @@ import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 /** Reads the lines of a folder or a tar with libraries that the reader of traces does not use. */
 final class LogFiles {
   private static final Pattern LOG =
-      Pattern.compile("(.*/)?([^/]*)\\.jsonl(|\\.zst|\\.gz)\\z", Pattern.DOTALL);
+      Pattern.compile("(.*/)?([^/]*)\\.(jsonl(|\\.zst|\\.gz)|cut(|\\.zst))\\z", Pattern.DOTALL);
   private static final ObjectMapper JSON =
       new ObjectMapper(
           JsonFactory.builder()
@@ -93,7 +93,7 @@ final class LogFiles {
       try (Stream<Path> paths = Files.list(folderOrTar)) {
         for (Path path : paths.filter(Files::isRegularFile).toList()) {
           if (LOG.matcher(path.getFileName().toString()).matches()) {
-            try (InputStream content = Files.newInputStream(path)) {
+            try (InputStream content = open(path)) {
               readLog(path.getFileName().toString(), content, reader);
             }
           }
@@ -111,7 +111,7 @@ final class LogFiles {
         if (entry.isDirectory()) {
           continue;
         }
-        if (path.contains(".jsonl") || path.endsWith("manifest.json")) {
+        if (path.contains(".jsonl") || path.contains(".cut") || path.endsWith("manifest.json")) {
           places.put(path, content);
         }
         if (LOG.matcher(path).matches()) {
@@ -125,6 +125,20 @@ final class LogFiles {
     }
     if (!links.isEmpty()) {
       readLinks(folderOrTar, links, reader);
+    }
+  }
+
+  private static InputStream open(Path log) throws IOException, MisreadLogs {
+    Path tape = log.resolveSibling(log.getFileName() + ".tape");
+    if (!log.toString().endsWith(".cut") || !Files.exists(tape)) {
+      return Files.newInputStream(log);
+    }
+    byte[] tail = Files.readAllBytes(tape);
+    byte[] start = Files.readAllBytes(log);
+    try {
+      return ColumnLogLines.withTape(start, tail);
+    } catch (IOException e) {
+      throw new MisreadLogs(log.getFileName() + ": " + e.getMessage());
     }
   }
 
@@ -166,9 +180,22 @@ final class LogFiles {
     if (isAppleDouble(file, raw)) {
       return;
     }
-    try (InputStream in = decompressed(raw, file);
-        JsonParser parser = JSON.createParser(new SurrogateUnescaper(in))) {
+    try (InputStream in = decompressed(raw, file)) {
       reader.startLog(LOG.matcher(file).replaceFirst("$2"));
+      if (LOG.matcher(file).replaceFirst("$3").startsWith("cut")) {
+        ColumnLogLines.read(in, reader);
+      } else {
+        readJson(in, reader);
+      }
+      reader.endLog();
+    } catch (IOException e) {
+      throw new MisreadLogs(
+          file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+    }
+  }
+
+  private static void readJson(InputStream in, LogReader reader) throws IOException, MisreadLogs {
+    try (JsonParser parser = JSON.createParser(new SurrogateUnescaper(in))) {
       while (parser.nextToken() != null) {
         ObjectNode line = JSON.createObjectNode();
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
@@ -181,10 +208,6 @@ final class LogFiles {
         }
         reader.addLine(line);
       }
-      reader.endLog();
-    } catch (IOException e) {
-      throw new MisreadLogs(
-          file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
   }
 
