@@ -3,7 +3,9 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
@@ -48,7 +50,7 @@ final class JobAttempt {
 
   private final QueuedJob job;
   private final JobRecord record;
-  private final RunRow run;
+  private volatile RunRow run;
   private final Suite suite;
   private final Permit permit;
   private final Clock clock;
@@ -59,12 +61,15 @@ final class JobAttempt {
 
   private final RecordedVerdicts recorded;
   private final boolean hasFailedBefore;
+  private volatile Validation validation;
+  private volatile boolean validationIsRecorded;
   private Report header;
   private boolean news;
   private boolean shared;
   private boolean wanted = true;
   private boolean takenAway;
   private String failure;
+  private volatile boolean computing = true;
   private volatile boolean endedItsJob;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
 
@@ -98,7 +103,36 @@ final class JobAttempt {
     }
   }
 
-  /** Decides what it can. */
+  /**
+   * Reads a run that is not validated, in place of loading it. It must be called by the loader that
+   * {@link #run} is given.
+   *
+   * @return null if there is nothing to ask of it
+   */
+  Trace validate(TraceLoader loader) throws IOException {
+    RunValidator.Reading reading = RunValidator.read(id(), run, loader);
+    if (reading.trace() != null) {
+      run = run.withLogs(run.logs(), reading.validation().facts());
+      if (!RetryPolicy.runsAlone(record.claim())) {
+        permit.resize(TraceLoader.memoryToCheck(run, suite));
+      }
+    }
+    validation = reading.validation();
+    return ValidationJob.is(id()) ? null : reading.trace();
+  }
+
+  /**
+   * What this attempt has found of the run, which must be recorded before any verdict, or with it.
+   */
+  Optional<Validation> unrecordedValidation() {
+    return Optional.ofNullable(validation).filter(_ -> !validationIsRecorded);
+  }
+
+  void validationIsRecorded() {
+    validationIsRecorded = true;
+  }
+
+  /** Decides what it can. The loader returns null if there is nothing to ask. */
   void run(Callable<Trace> load, Function<QuestionContext, CheckOptions> options)
       throws IOException, InterruptedException {
     try {
@@ -108,11 +142,15 @@ final class JobAttempt {
         fail("reading the run", e);
       }
     }
+    computing = false;
     progress = new JobProgress(-1, isStopped() ? "queued" : "storing the report");
   }
 
   private Void decideAll(Trace trace, Function<QuestionContext, CheckOptions> options)
       throws IOException, InterruptedException {
+    if (trace == null) {
+      return null;
+    }
     CrashPoint.JOB_STARTED.reach();
     synchronized (this) {
       header = Report.of(run.name(), trace, List.of());
@@ -287,6 +325,10 @@ final class JobAttempt {
 
   JobProgress progress() {
     return progress;
+  }
+
+  boolean isComputing() {
+    return computing;
   }
 
   boolean isLong() {

@@ -383,6 +383,12 @@ public final class JobDispatcher {
               if (job.takeTrace().orElse(null) instanceof Trace kept) {
                 return kept;
               }
+              if (!run.isValidated()) {
+                Trace trace = attempt.validate(loader);
+                executor.recordValidationSoon(attempt);
+                beganAt.set(endStage(job, Stage.VALIDATING, beganAt.get()));
+                return trace;
+              }
               Trace trace = loader.load(run, job.id().isAdHoc());
               beganAt.set(endStage(job, Stage.RELOADING, beganAt.get()));
               return trace;

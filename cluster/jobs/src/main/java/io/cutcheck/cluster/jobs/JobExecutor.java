@@ -6,6 +6,8 @@ import io.cutcheck.cluster.catalog.check.ChangeClaims;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.run.Validate;
+import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
@@ -39,6 +41,7 @@ public final class JobExecutor {
   private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
+  private static final Duration SMALL_CHECK = Duration.ofMillis(300);
   private static final int CLAIM_TRIES = 3;
 
   private static final BiFunction<FileRow, String, String> STAYS = (_, owner) -> owner;
@@ -187,6 +190,8 @@ public final class JobExecutor {
     try {
       if (report.isPresent()) {
         publish(attempt, report.get());
+      } else {
+        recordValidation(attempt);
       }
     } catch (IOException e) {
       LOG.warn("{} can't be finished here now: {}", attempt.id(), e.getMessage());
@@ -316,9 +321,11 @@ public final class JobExecutor {
     long start = clock.nanoTime();
     while (true) {
       try {
-        if (publisher.publishWhole(attempt.record(), report)) {
+        Validation validation = attempt.unrecordedValidation().orElse(null);
+        if (publisher.publishWhole(attempt.record(), report, validation)) {
           attempt.endItsJob();
         } else {
+          recordValidation(attempt);
           publisher.publish(attempt.id(), report);
         }
         return;
@@ -328,6 +335,27 @@ public final class JobExecutor {
         }
         clock.sleep(PAUSE);
       }
+    }
+  }
+
+  /**
+   * A client may be waiting for it. That of a small run goes with its verdicts, if they are quick.
+   */
+  void recordValidationSoon(JobAttempt attempt) {
+    tasks.once(
+        "recording a validation",
+        () -> {
+          clock.sleep(attempt.record().hasSmallLogs() ? SMALL_CHECK : Duration.ZERO);
+          if (attempt.isComputing()) {
+            recordValidation(attempt);
+          }
+        });
+  }
+
+  private void recordValidation(JobAttempt attempt) throws Unavailable {
+    if (attempt.unrecordedValidation().orElse(null) instanceof Validation validation) {
+      catalog.execute(new Validate(validation));
+      attempt.validationIsRecorded();
     }
   }
 }

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;
@@ -33,7 +34,8 @@ public final class ReportWriter {
   /** What became of a report, and the file that it was put in. */
   record Written(Publish.Outcome outcome, StoredFile file) {}
 
-  private record Entry(JobRecord job, byte[] report, Findings findings, List<Long> costs) {}
+  private record Entry(
+      JobRecord job, byte[] report, Findings findings, List<Long> costs, Validation validation) {}
 
   private final Catalog catalog;
   private final RunStore store;
@@ -55,9 +57,9 @@ public final class ReportWriter {
     return tasks;
   }
 
-  Written write(JobRecord job, Report report, Findings findings)
+  Written write(JobRecord job, Report report, Findings findings, Validation validation)
       throws IOException, InterruptedException {
-    var entry = new Entry(job, report.toBytes(), findings, QuestionCosts.of(report));
+    var entry = new Entry(job, report.toBytes(), findings, QuestionCosts.of(report), validation);
     boolean shares =
         report.isFinal()
             && job.id().isSuite()
@@ -80,7 +82,12 @@ public final class ReportWriter {
       Entry entry = entries.get(items.size());
       items.add(
           new Publish.Item(
-              entry.job.id(), entry.job.check().report(), slice, entry.findings, entry.costs));
+              entry.job.id(),
+              entry.job.check().report(),
+              slice,
+              entry.findings,
+              entry.costs,
+              entry.validation));
     }
     try {
       return catalog.execute(new Publish(file, items)).stream()

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.WorkerThread;
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
@@ -111,6 +112,9 @@ public final class TraceLoader {
    * @throws Unavailable if the run was measured to be too large for this node
    */
   public Trace load(RunRow run, boolean keep) throws IOException {
+    if (!run.isValidated()) {
+      throw new Unavailable(run.name() + " is not validated yet");
+    }
     long needed = Math.max(run.facts().memoryBytes(), run.facts().readingBytes() / OVERCOUNT);
     if (needed > mostBytes) {
       throw new Unavailable(
@@ -133,15 +137,29 @@ public final class TraceLoader {
   }
 
   public <T> T read(RunRow run, LogsReader<T> reader) throws IOException {
-    return store.read(
-        storedLogs(run),
-        file -> {
-          try {
-            return reader.read(logs(run.name(), file).asAccepted());
-          } catch (RejectedRun e) {
-            throw new IOException("the stored run " + run.name() + " can't be read", e);
-          }
-        });
+    return readUnvalidated(run, logs -> reader.read(logs.asAccepted()));
+  }
+
+  /** Gives the reader the logs as they were sent. Small ones need no file. */
+  <T> T readUnvalidated(RunRow run, LogsReader<T> reader) throws IOException {
+    FileSlice slice = storedLogs(run);
+    if (slice.blob().bytes() > Pack.MOST_BYTES_A_PART) {
+      return store.read(slice, file -> read(logs(run.name(), file), reader));
+    }
+    RunSource logs = RunSource.ofTar(run.name(), store.bytes(slice));
+    return read(logs.withProgressHook(WorkerThread.SAFE_POINT::reach), reader);
+  }
+
+  private static <T> T read(RunSource logs, LogsReader<T> reader) throws IOException {
+    try {
+      return reader.read(logs);
+    } catch (RejectedRun e) {
+      throw new IOException("the stored run " + logs.name() + " can't be read", e);
+    }
+  }
+
+  long memoryBytes() {
+    return memoryBytes;
   }
 
   private static FileSlice storedLogs(RunRow run) throws Unavailable {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.RaiseAlarm;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
@@ -94,7 +95,7 @@ public final class VerdictPublisher {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       JobRecord job = JobRecord.recent(catalog, id).orElse(null);
       Report report = job == null ? null : withNews(job.check(), result).orElse(null);
-      if (report == null || record(job, report)) {
+      if (report == null || record(job, report, null)) {
         return;
       }
     }
@@ -105,13 +106,16 @@ public final class VerdictPublisher {
    * Saves a read where one attempt has decided all of a small run's check, which then has most
    * likely not changed. False if it has, or in any other case: the result is then yet to be
    * published.
+   *
+   * @param validation null unless that of the run is yet to be recorded
    */
-  boolean publishWhole(JobRecord before, Report result) throws IOException, InterruptedException {
+  boolean publishWhole(JobRecord before, Report result, Validation validation)
+      throws IOException, InterruptedException {
     return before.hasSmallLogs()
         && result.isFinal()
         && before.check().report() == null
         && !before.check().results().anyFinal()
-        && record(before, result);
+        && record(before, result, validation);
   }
 
   /** The check's next report. Empty if there is nothing to add. */
@@ -136,10 +140,11 @@ public final class VerdictPublisher {
   }
 
   /** False if the check has changed since it was read. */
-  private boolean record(JobRecord job, Report report) throws IOException, InterruptedException {
+  private boolean record(JobRecord job, Report report, Validation validation)
+      throws IOException, InterruptedException {
     CheckRow check = job.check();
     Findings findings = new RecordedVerdicts(check.findings()).with(report);
-    ReportWriter.Written written = writer.write(job, report, findings);
+    ReportWriter.Written written = writer.write(job, report, findings, validation);
     Publish.Outcome outcome = written.outcome();
     if (outcome == Publish.Outcome.RECORDED) {
       CrashPoint.VERDICT_RECORDED.reach();

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.upload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.Reject;
 import io.cutcheck.cluster.catalog.batch.Rejections;
@@ -13,7 +12,6 @@ import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 
 /**
  * Tells a batch of the uploads that were meant for it and were refused, since it must not pass
@@ -23,13 +21,7 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
   /** For logs that are at fault themselves. An upload under the same name mends that. */
   public void rejected(Call call, String batch, String run, UploadReceipt receipt)
       throws Unavailable {
-    ObjectNode first = receipt.problems().get(0).deepCopy();
-    first.remove("cycle");
-    for (String key : List.of("message", "file")) {
-      if (first.has(key)) {
-        first.put(key, "%.300s".formatted(first.get(key).asText()));
-      }
-    }
+    JsonNode first = Rejections.firstOf(receipt.problems());
     catalog.execute(new Reject(call, batch, run, null, first, timeOfDay(clock)));
   }
 

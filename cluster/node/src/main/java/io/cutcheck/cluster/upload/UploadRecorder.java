@@ -118,7 +118,8 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         upload.tags(),
         content.manifestTags,
         content.warnings,
-        content.digest);
+        content.digest,
+        false);
   }
 
   /** That log knows files by folder and hash, and only those that this node has had confirmed. */
@@ -140,7 +141,7 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
     logAcknowledgement(outcome, confirmed);
     return switch (outcome.kind()) {
       case CREATED, SAME, NAME_TAKEN -> outcome;
-      case NEEDS_LOGS ->
+      case NEEDS_LOGS, NEEDS_DIGEST, NEEDS_VALIDATION ->
           throw new Unavailable(upload.run() + " has lost its logs or gone during the upload");
       case NO_SUITE ->
           throw new Unavailable(upload.suite().name() + " was deleted during the upload");

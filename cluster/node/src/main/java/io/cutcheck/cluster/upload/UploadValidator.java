@@ -2,6 +2,7 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
@@ -150,21 +151,8 @@ public final class UploadValidator {
     }
   }
 
-  /**
-   * Odd logs can take up to about twice what the reader counts. If such a run exhausts the heap
-   * with most of the node's memory granted, no later try will do better, so it gets half the limit.
-   * A run that is within that was not to blame.
-   */
   private Trace parse(RunSource logs, long memory) throws RejectedRun, IOException {
-    if (!mayFillHeap(memory)) {
-      return Traces.read(logs, limits.withMemoryBytes(memory));
-    }
-    try {
-      RunSource guarded = logs.withHeapCheck(new HeapReserve()::requireRoom);
-      return Traces.read(guarded, limits.withMemoryBytes(memory));
-    } catch (OutOfMemoryError e) {
-      return Traces.read(logs, limits.withMemoryBytes(memory / 2));
-    }
+    return RunValidator.parse(logs, limits.withMemoryBytes(memory), scheduler.memoryBytes());
   }
 
   /**

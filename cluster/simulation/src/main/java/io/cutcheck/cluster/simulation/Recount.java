@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.batch.UnvalidatedMembers;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
@@ -72,6 +73,11 @@ public final class Recount {
       CheckTable.put(fresh, run, check);
       require(check.hasJob() || !check.needsJob() || run.isLost(), "no job finishes " + check);
     }
+    if (!run.isValidated()) {
+      List<CheckRow> checks = CheckTable.of(rows, run.id()).toList();
+      require(run.isLost() || checks.stream().anyMatch(CheckRow::hasJob), "no job reads " + run);
+      require(checks.stream().noneMatch(it -> it.results().anyFinal()), "has verdicts: " + run);
+    }
     Checkpoints.CHECKPOINTS.values(rows, run.id()).forEach(it -> Checkpoints.put(fresh, it));
     for (String name : run.batches()) {
       Optional<MemberRow> member =
@@ -125,6 +131,10 @@ public final class Recount {
     require(
         member.expired() != run.filter(it -> it.batches().contains(batch.name())).isPresent(),
         batch.name() + " has " + member + ", but the run is " + run);
+    boolean isUnread = run.filter(it -> !it.isValidated()).isPresent() && !member.expired();
+    require(
+        isUnread == UnvalidatedMembers.has(rows, batch.id(), member.run()),
+        batch.name() + " is wrong on whether " + run + " is validated");
     for (String version : ResultTable.versions(rows, batch.id())) {
       ResultRow result =
           ResultTable.RESULTS.get(rows, batch.id(), version, member.run()).orElse(null);
@@ -140,6 +150,9 @@ public final class Recount {
                           .stream())
               .toList();
       ResultTable.put(fresh, batch.name(), version, result, failures);
+      require(
+          !isUnread || !result.results().anyFinal(),
+          batch.name() + " has " + result + " of " + run);
       if (CheckTable.CHECKS.get(rows, member.runId(), version).orElse(null)
           instanceof CheckRow check) {
         require(

@@ -15,6 +15,7 @@ import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.Join;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.file.StoredFile;
@@ -26,6 +27,7 @@ import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.catalog.suite.StoreSuite;
@@ -53,6 +55,8 @@ final class Client {
   static final String ANEW = " in another tar";
 
   static final Duration RETENTION = Duration.ofMinutes(3);
+
+  static final NodeLimits LIMITS = new NodeLimits(10, 10, 10, 10, 1000);
 
   final MemoryCatalog catalog;
   boolean certifies = true;
@@ -142,8 +146,35 @@ final class Client {
             tags,
             Map.of(),
             List.of(),
-            blob(logs.replace(ANEW, "")).hash());
+            blob(logs.replace(ANEW, "")).hash(),
+            false);
     return new Upload(file, "n1", List.of(upload));
+  }
+
+  /** The upload as a node sends it that has not read the logs. */
+  static Upload unread(Upload upload, Call call) {
+    RunUpload run = upload.runs().getFirst();
+    var reading = new Unvalidated(LIMITS, List.of(), run.batch() != null, false, false);
+    return new Upload(
+        upload.file(),
+        "n1",
+        List.of(
+            new RunUpload(
+                call,
+                run.run(),
+                run.nonce(),
+                run.sameAs(),
+                run.logs(),
+                RunFacts.guess(run.facts().tar(), 1, reading),
+                run.receivedHash(),
+                "",
+                run.batch(),
+                run.suite(),
+                run.tags(),
+                Map.of(),
+                List.of(),
+                run.sameAs() == 0 ? null : run.digest(),
+                true)));
   }
 
   UploadOutcome.Kind send(Upload upload) {

@@ -126,7 +126,7 @@ class CommandHistoriesTest {
     }
   }
 
-  private static void runUnlessRefused(Client client, Command<?> command) {
+  static void runUnlessRefused(Client client, Command<?> command) {
     try {
       client.run(command);
     } catch (Refusal refusal) {
@@ -160,7 +160,7 @@ class CommandHistoriesTest {
     }
   }
 
-  private static Command<?> fault(Random random, Client client) {
+  static Command<?> fault(Random random, Client client) {
     String node = Client.NODES.get(random.nextInt(Client.NODES.size()));
     List<FileRow> files = client.catalog.inspect(rows -> FileTable.FILES.values(rows).toList());
     return switch (random.nextInt(files.isEmpty() ? 4 : 6)) {
@@ -171,6 +171,10 @@ class CommandHistoriesTest {
           new AskQuery(client.now(), "r" + random.nextInt(5), "q" + random.nextInt(3), 1 << 20);
       default -> new Lose(files.get(random.nextInt(files.size())).name());
     };
+  }
+
+  static Command<?> any(Random random, Client client) {
+    return draw(random, client, new PlainCatalog()).command;
   }
 
   private static Step draw(Random random, Client client, PlainCatalog model) {

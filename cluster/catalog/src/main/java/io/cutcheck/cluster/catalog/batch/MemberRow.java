@@ -30,9 +30,11 @@ public record MemberRow(
    *
    * @param tarHash null unless the stored run has the same logs in another tar
    * @param origins those that its own name has come from, the earliest first
-   * @param digest that of the logs, or null
+   * @param digest that of the logs, or null. It is {@link #UNREAD} while the run is not validated
    */
   public record Sent(String tarHash, List<UploadOrigin> origins, String digest) {
+    static final String UNREAD = "";
+
     public Sent {
       origins = Objects.requireNonNullElse(origins, List.of());
     }
@@ -62,6 +64,12 @@ public record MemberRow(
 
   MemberRow withWarnings(List<String> all) {
     return new MemberRow(run, runId, tarHash, events, expired, setAt, tags, all, sent);
+  }
+
+  MemberRow validated(int count, String digest) {
+    Sent known =
+        Sent.UNREAD.equals(sent.digest) ? new Sent(sent.tarHash, sent.origins, digest) : sent;
+    return new MemberRow(run, runId, tarHash, count, expired, setAt, tags, warnings, known);
   }
 
   MemberRow afterExpiry() {

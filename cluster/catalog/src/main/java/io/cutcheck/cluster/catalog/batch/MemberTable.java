@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.batch;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -55,12 +56,16 @@ public final class MemberTable {
             ? old.warnings()
             : upload.warnings().stream().limit(MOST_WARNINGS).map("%.300s"::formatted).toList();
     Tags tags = (old == null ? Tags.NONE : old.tags()).with(tx, upload.call(), upload);
-    int events = run.facts().events();
+    int events = run.isValidated() ? run.facts().events() : 0;
     String digest = upload.digest() == null && old != null ? old.sent().digest() : upload.digest();
-    List<UploadOrigin> known =
-        before != null && Objects.equals(digest, before.sent().digest())
-            ? before.sent().origins()
-            : List.of();
+    if (digest == null && !run.isValidated()) {
+      digest = MemberRow.Sent.UNREAD;
+    }
+    boolean hasSameLogs =
+        before != null
+            && (before.runId() == run.id() && !run.isValidated()
+                || Objects.equals(digest, before.sent().digest()));
+    List<UploadOrigin> known = hasSameLogs ? before.sent().origins() : List.of();
     var sent =
         new MemberRow.Sent(
             hash.equals(upload.receivedHash()) ? null : upload.receivedHash(),
@@ -127,6 +132,29 @@ public final class MemberTable {
     return twins;
   }
 
+  /**
+   * Whether an upload would do more than add a member, or renew its own. That can't be undone, so
+   * its run must be validated first.
+   */
+  public static boolean meetsOthers(Transaction tx, BatchRow batch, RunUpload upload) {
+    return MEMBERS
+        .get(tx, batch.id(), upload.run())
+        .map(MemberRow::expired)
+        .orElseGet(() -> !twins(tx, batch, upload).isEmpty());
+  }
+
+  /**
+   * Refuses an upload for now if it may be a member that is not validated, by another path. Only
+   * the digests will tell. The origin may be null.
+   */
+  public static void requireNoneUnreadFrom(Rows rows, long batchId, UploadOrigin origin) {
+    if (sameRun(rows, batchId, origin, MemberRow.Sent.UNREAD).orElse(null)
+        instanceof MemberRow other) {
+      throw Refusal.busy(
+          "this may be the run " + other.run() + ", which is not validated yet; send it again");
+    }
+  }
+
   /** Whether any member has come from that place. The origin may be null. */
   public static boolean hasAnyFrom(Rows rows, long batchId, UploadOrigin origin) {
     return origin != null && BY_PLACE.hasAny(rows, batchId, origin.place());
@@ -174,6 +202,7 @@ public final class MemberTable {
     long id = BatchTable.require(rows, batch).id();
     return KeptRuns.KEPT.has(rows, batch, run)
         || MEMBERS.get(rows, id, run).orElseThrow().warnings().isEmpty()
+            && !UnvalidatedMembers.has(rows, id, run)
             && wasAskedAll(rows, batch, run);
   }
 
@@ -233,7 +262,10 @@ public final class MemberTable {
       return;
     }
     long id = BatchTable.require(tx, batch).id();
-    put(tx, batch, MEMBERS.get(tx, id, run).orElseThrow().afterExpiry());
+    MemberRow member = MEMBERS.get(tx, id, run).orElseThrow();
+    UnvalidatedMembers.forget(tx, id, run);
+    // If it was never validated, nothing will tell its digest.
+    put(tx, batch, member.validated(member.events(), null).afterExpiry());
   }
 
   /**
@@ -254,6 +286,7 @@ public final class MemberTable {
   static void erase(Transaction tx, long batchId, MemberRow member) {
     ResultTable.removeAll(tx, batchId, member.run());
     MEMBERS.delete(tx, batchId, member.run());
+    UnvalidatedMembers.forget(tx, batchId, member.run());
     TagIndex.update(tx, member.run(), indexed(member), Tags.NONE);
     unindex(tx, batchId, member);
   }

@@ -27,4 +27,8 @@ public record Rejection(
   public Rejection(String name, JsonNode problem, String time, long setAt) {
     this(name, problem, time, setAt, List.of(), null);
   }
+
+  Rejection named(String label) {
+    return new Rejection(label, problem, time, setAt, origins, outcome);
+  }
 }

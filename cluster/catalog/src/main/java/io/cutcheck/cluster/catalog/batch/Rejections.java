@@ -87,40 +87,81 @@ public final class Rejections {
 
   /** Removes those that the upload mends. It is late if its own name was rejected after it. */
   public static void mend(Transaction tx, RunUpload upload) {
-    BatchRow batch = BatchTable.require(tx, upload.batch());
+    requireNoneLater(tx, BatchTable.require(tx, upload.batch()), upload);
+    mend(tx, upload.batch(), upload.run(), Arrival.of(tx, upload));
+  }
+
+  static void requireNoneLater(Transaction tx, BatchRow batch, RunUpload upload) {
+    if (batch.counts().rejected() > 0) {
+      for (String label : List.of(upload.run(), again(upload.run()))) {
+        REJECTIONS
+            .get(tx, batch.id(), label)
+            .ifPresent(
+                old -> upload.call().set(tx, old.setAt(), true, "the rejection of " + label));
+      }
+    }
+  }
+
+  /** It mends none that came after its call. */
+  static void mend(Transaction tx, String name, String run, Arrival upload) {
+    BatchRow batch = BatchTable.require(tx, name);
     if (batch.counts().rejected() == 0) {
       return;
     }
-    var own = List.of(upload.run(), again(upload.run()));
+    var own = List.of(run, again(run));
     var labels = new ArrayList<>(own);
     labels.add(ofLogs(upload.receivedHash()));
-    if (upload.call().origin() instanceof UploadOrigin origin) {
+    if (upload.origin() instanceof UploadOrigin origin) {
       labels.addAll(List.of(ofPattern(origin), FOLDER + origin.folder()));
     }
     Stream.concat(
-            OtherNames.in(tx, REJECTIONS, batch, upload.run()),
-            Optional.ofNullable(upload.call().origin()).map(UploadOrigin::name).stream())
+            OtherNames.in(tx, REJECTIONS, batch, run),
+            Optional.ofNullable(upload.origin()).map(UploadOrigin::name).stream())
         .filter(alias -> !MemberTable.MEMBERS.has(tx, batch.id(), alias))
         .forEach(labels::add);
     var unmended = new ArrayList<Rejection>();
     for (String label : labels) {
       if (REJECTIONS.get(tx, batch.id(), label).orElse(null) instanceof Rejection old
-          && (own.contains(label) || !upload.call().isBefore(old.setAt()))) {
-        upload.call().set(tx, old.setAt(), true, "the rejection of " + label);
-        remove(tx, batch.name(), label);
-        Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? upload.run() : label));
-        remainder(batch, old, upload).ifPresent(unmended::add);
+          && old.setAt() <= upload.sentAt()) {
+        remove(tx, name, label);
+        Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? run : label));
+        remainder(batch, old, run, upload.origin()).ifPresent(unmended::add);
       }
     }
-    unmended.forEach(rest -> merge(tx, batch.name(), rest));
+    unmended.forEach(rest -> merge(tx, name, rest));
+  }
+
+  /**
+   * For an upload whose member has just gone. It dates from that upload, so any later one mends it.
+   */
+  static void late(Transaction tx, String batch, String run, JsonNode problems, Arrival upload) {
+    String label =
+        REJECTIONS.has(tx, BatchTable.require(tx, batch).id(), again(run)) ? again(run) : run;
+    List<UploadOrigin> origins = Stream.ofNullable(upload.origin()).toList();
+    merge(
+        tx,
+        batch,
+        new Rejection(label, firstOf(problems), upload.time(), upload.block(), origins, null));
+  }
+
+  /** What a batch keeps of the contract's list of problems. */
+  public static JsonNode firstOf(JsonNode problems) {
+    ObjectNode first = problems.get(0).deepCopy();
+    first.remove("cycle");
+    for (String key : List.of("message", "file")) {
+      if (first.has(key)) {
+        first.put(key, "%.300s".formatted(first.get(key).asText()));
+      }
+    }
+    return first;
   }
 
   /**
    * What the upload leaves of a rejection, since it may be another shard's run of the same name. In
    * a batch that declares its size, the run that is then missing shows anyway.
    */
-  private static Optional<Rejection> remainder(BatchRow batch, Rejection old, RunUpload upload) {
-    UploadOrigin own = upload.call().origin();
+  private static Optional<Rejection> remainder(
+      BatchRow batch, Rejection old, String run, UploadOrigin own) {
     List<UploadOrigin> others =
         old.origins().stream().filter(it -> own == null || !own.repeats(it)).toList();
     if (others.isEmpty() || batch.declared().runs().value() != null) {
@@ -128,16 +169,13 @@ public final class Rejections {
     }
     ObjectNode problem = old.problem().deepCopy();
     problem.put("message", problem.path("message").asText().replace(NAMESAKE, "") + NAMESAKE);
-    return Optional.of(
-        new Rejection(again(upload.run()), problem, old.time(), old.setAt(), others, null));
+    return Optional.of(new Rejection(again(run), problem, old.time(), old.setAt(), others, null));
   }
 
-  /** It takes the place of one of its name, but keeps that one's origins. */
+  /** It takes the place of one of its name, but keeps that one's origins, and is no older. */
   private static void merge(Transaction tx, String batch, Rejection added) {
-    var origins = new LinkedHashSet<UploadOrigin>();
-    REJECTIONS
-        .get(tx, BatchTable.require(tx, batch).id(), added.name())
-        .ifPresent(old -> origins.addAll(old.origins()));
+    Optional<Rejection> old = REJECTIONS.get(tx, BatchTable.require(tx, batch).id(), added.name());
+    var origins = new LinkedHashSet<>(old.map(Rejection::origins).orElse(List.of()));
     for (UploadOrigin origin : added.origins()) {
       origins.add(origins.size() < MOST_ORIGINS || origins.contains(origin) ? origin : FURTHER);
     }
@@ -148,7 +186,7 @@ public final class Rejections {
             added.name(),
             added.problem(),
             added.time(),
-            added.setAt(),
+            Math.max(added.setAt(), old.map(Rejection::setAt).orElse(0L)),
             List.copyOf(origins),
             null));
   }
@@ -236,6 +274,11 @@ public final class Rejections {
   public static void lost(Transaction tx, String batch, RunRow run) {
     String message = "every copy of the logs is lost; upload them again";
     if (!KeptRuns.KEPT.has(tx, batch, run.name())) {
+      // An unvalidated run has yet to mend the one of its name, which must outlast this one.
+      REJECTIONS
+          .get(tx, BatchTable.require(tx, batch).id(), run.name())
+          .filter(_ -> !run.isValidated())
+          .ifPresent(old -> merge(tx, batch, old.named(again(run.name()))));
       put(tx, batch, new Rejection(run.name(), problem(LOST, message), run.uploaded(), 0));
     }
   }

@@ -80,6 +80,9 @@ public final class CheckTable {
     } else if (id.isSuite()) {
       run.batches().forEach(batch -> ResultTable.follow(tx, batch, old, check));
     }
+    if (old != null && old.hasJob() && !check.hasJob()) {
+      ValidationJob.ensure(tx, run);
+    }
     return check;
   }
 
@@ -136,12 +139,14 @@ public final class CheckTable {
 
   /** For a run that goes. Its batches are the caller's concern. */
   public static void removeAll(Transaction tx, RunRow run) {
-    for (CheckRow check : of(tx, run.id()).toList()) {
-      moveJob(tx, check.id(), check.claim(), null);
-      FileTable.use(tx, use(check.id()), check.report(), null);
-      QuerySpace.add(tx, check, -1);
-      CHECKS.delete(tx, run.id(), check.id().name());
-    }
+    of(tx, run.id()).toList().forEach(check -> remove(tx, check));
+  }
+
+  static void remove(Transaction tx, CheckRow check) {
+    moveJob(tx, check.id(), check.claim(), null);
+    FileTable.use(tx, use(check.id()), check.report(), null);
+    QuerySpace.add(tx, check, -1);
+    CHECKS.delete(tx, check.id().runId(), check.id().name());
   }
 
   /**

@@ -8,6 +8,8 @@ import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.Validate;
+import io.cutcheck.cluster.catalog.run.Validation;
 import java.util.List;
 import java.util.Objects;
 
@@ -21,16 +23,27 @@ public record Publish(StoredFile file, List<Item> reports)
   /**
    * @param basedOn the check's report with which the node has merged its verdicts, or null
    * @param millis what each verdict took; empty if that is not known
+   * @param validation that of the run, unless it is known to be recorded; else null
    */
   public record Item(
-      CheckId check, FileSlice basedOn, FileSlice report, Findings findings, List<Long> millis) {}
+      CheckId check,
+      FileSlice basedOn,
+      FileSlice report,
+      Findings findings,
+      List<Long> millis,
+      Validation validation) {
+    public Item(
+        CheckId check, FileSlice basedOn, FileSlice report, Findings findings, List<Long> millis) {
+      this(check, basedOn, report, findings, millis, null);
+    }
+  }
 
   /** What became of a report. */
   public enum Outcome {
     RECORDED,
     /** The check has another report by now. The node reads it, and merges again. */
     STALE,
-    /** The run has gone, or the check has no job left. */
+    /** The run has gone or is not validated, or the check has no job left. */
     NOT_NEEDED,
     /** It would change a final status. That stands, and the alarm is raised. */
     CONTRADICTS
@@ -50,12 +63,20 @@ public record Publish(StoredFile file, List<Item> reports)
   }
 
   private static Outcome record(Transaction tx, Item item) {
+    if (item.validation != null) {
+      new Validate(item.validation).apply(tx);
+    }
     CheckRow old = CheckTable.get(tx, item.check).orElse(null);
     if (old != null && item.report.equals(old.report())) {
       return Outcome.RECORDED;
     }
     if (old == null || !old.hasJob()) {
       return Outcome.NOT_NEEDED;
+    }
+    RunRow run = RunTable.find(tx, item.check.run(), item.check.runId()).orElseThrow();
+    if (!run.isValidated()) {
+      return Outcome
+          .NOT_NEEDED; // So no batch can pass with it: a pass needs each member's verdicts.
     }
     if (!Objects.equals(item.basedOn, old.report())) {
       return Outcome.STALE;
@@ -71,7 +92,7 @@ public record Publish(StoredFile file, List<Item> reports)
     }
     CheckRow check =
         old.with(item.report, item.findings.with(item.findings.results().withStatuses(statuses)));
-    RunRow run = RunTable.find(tx, item.check.run(), item.check.runId()).orElseThrow();
+
     CheckTable.put(tx, run, check.with(check.needsJob() ? old.claim().afterProgress() : null));
     addCosts(tx, run, old, statuses, item.millis);
     return Outcome.RECORDED;

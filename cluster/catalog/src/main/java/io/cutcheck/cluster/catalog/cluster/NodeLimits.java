@@ -50,6 +50,15 @@ public record NodeLimits(
     }
   }
 
+  /** By their ids, those of the nodes that take work, or would if they were there. */
+  public static SortedMap<String, NodeLimits> ofWorkers(Rows rows) {
+    SortedMap<String, NodeLimits> all = new OfAll().read(rows);
+    all.keySet().removeAll(DrainList.read(rows).nodes());
+    all.keySet()
+        .removeIf(node -> NodeRow.TABLE.get(rows, node).filter(it -> !it.works()).isPresent());
+    return all;
+  }
+
   public boolean hasMoreMemoryThan(NodeLimits other) {
     return memoryBytes > other.memoryBytes;
   }

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -38,7 +39,7 @@ public record DescribeRun(String name) implements Query<Optional<DescribeRun.Des
             check -> {
               if (check.id().isSuite()) {
                 checks.add(stateOf(rows, check));
-              } else if (check.hasJob()) {
+              } else if (check.hasJob() && !ValidationJob.is(check.id())) {
                 queries.add(check.id().key());
               }
             });

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.lookup;
 
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -14,8 +15,9 @@ public record SameRun(String batch, UploadOrigin origin, String digest)
     implements Query<Optional<RunRow>> {
   @Override
   public Optional<RunRow> read(Rows rows) {
-    return BatchTable.BATCHES
-        .get(rows, batch)
+    Optional<BatchRow> found = BatchTable.BATCHES.get(rows, batch);
+    found.ifPresent(row -> MemberTable.requireNoneUnreadFrom(rows, row.id(), origin));
+    return found
         .flatMap(row -> MemberTable.sameRun(rows, row.id(), origin, digest))
         .flatMap(member -> RunTable.find(rows, member.run(), member.runId()));
   }

@@ -9,9 +9,11 @@ import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
+import io.cutcheck.cluster.catalog.run.RejectedRuns;
 import io.cutcheck.cluster.catalog.run.RunExpiry;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One bounded step of each kind of work that no client waits to issue: dealing out jobs, orders and
@@ -50,6 +52,14 @@ public final class WorkOff {
               rows -> PassedRunExpiry.due(rows, passedCutoff(rows)),
               Orders.STEP,
               PassedRunExpiry::look),
+          new Chore(
+              "rejected runs",
+              rows ->
+                  Stream.concat(
+                      RejectedRuns.before(rows, false, longAgo(rows)),
+                      RejectedRuns.before(rows, true, Math.min(cutoff(rows), longAgo(rows)))),
+              Orders.STEP,
+              (tx, run) -> RejectedRuns.forget(tx, run.lastText())),
           new Chore(
               "old batches",
               rows -> BatchTable.expired(rows, cutoff(rows)),

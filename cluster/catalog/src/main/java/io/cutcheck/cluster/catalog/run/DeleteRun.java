@@ -36,6 +36,9 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
     } else {
       RunTable.delete(tx, old);
     }
+    if (!call.undated()) {
+      RejectedRuns.forget(tx, run);
+    }
     String time = Instant.ofEpochSecond(call.epochSeconds()).toString();
     deprived.forEach(batch -> Rejections.deleted(tx, batch, run, time));
     if (exists) {

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
+import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
@@ -55,6 +56,7 @@ public final class LostFiles {
     for (CheckRow check : CheckTable.of(tx, run.id()).toList()) {
       CheckTable.put(tx, run, retried(tx, run, check));
     }
+    ValidationJob.ensure(tx, run);
   }
 
   private static CheckRow retried(Transaction tx, RunRow run, CheckRow old) {

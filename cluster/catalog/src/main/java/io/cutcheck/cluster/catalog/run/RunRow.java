@@ -42,6 +42,11 @@ public record RunRow(
     return logs == null;
   }
 
+  /** Until it is, it has no verdicts, and may yet be rejected. */
+  public boolean isValidated() {
+    return facts.isValidated();
+  }
+
   public boolean hasRoomFor(String batch) {
     return batches.size() < MOST_BATCHES || batches.contains(batch);
   }

@@ -107,6 +107,11 @@ public final class RunTable {
 
   static void remove(Transaction tx, RunRow run) {
     ExpiredMembers.forget(tx, run.name());
+    erase(tx, run);
+  }
+
+  /** As if it had never come. Its members are the caller's concern. */
+  static void erase(Transaction tx, RunRow run) {
     CheckTable.removeAll(tx, run);
     Checkpoints.removeAll(tx, run.id());
     PassedRunExpiry.forget(tx, run);

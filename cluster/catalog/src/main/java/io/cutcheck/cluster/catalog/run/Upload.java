@@ -3,10 +3,12 @@ package io.cutcheck.cluster.catalog.run;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.batch.UnvalidatedMembers;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckRow;
@@ -14,6 +16,7 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Owners;
+import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -21,6 +24,7 @@ import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -86,6 +90,13 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
       Rejections.overLimit(tx, upload, why);
       return UploadOutcome.refused(why);
     }
+    if (upload.batch() != null
+        && lackToJoin(tx, upload, run).orElse(null) instanceof UploadOutcome.Kind lack) {
+      return UploadOutcome.of(lack, old);
+    }
+    if (old == null) {
+      RejectedRuns.forget(tx, run.name());
+    }
     RunTable.put(tx, old, run);
 
     if (upload.batch() != null) {
@@ -97,6 +108,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
       LostFiles.recovered(tx, run);
     }
     CheckRow check = suite == null ? null : ask(tx, upload, run, suite, old == null);
+    ValidationJob.ensure(tx, run);
     boolean made = run.nonce() == upload.nonce();
     return new UploadOutcome(
         made ? UploadOutcome.Kind.CREATED : UploadOutcome.Kind.SAME,
@@ -106,13 +118,40 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
         null);
   }
 
+  /** What must be known of the logs before the batch can take them. */
+  private static Optional<UploadOutcome.Kind> lackToJoin(
+      Transaction tx, RunUpload upload, RunRow run) {
+    if (!run.isValidated() && !run.facts().unvalidated().wantsDigest() && upload.digest() == null) {
+      return Optional.of(UploadOutcome.Kind.NEEDS_DIGEST);
+    }
+    BatchRow batch =
+        BatchTable.BATCHES.get(tx, upload.batch()).map(BatchRow::readable).orElse(null);
+    if (batch == null) {
+      return Optional.empty();
+    }
+    UploadOrigin origin = upload.call().origin();
+    boolean isNew = !MemberTable.MEMBERS.has(tx, batch.id(), run.name());
+    if (isNew && MemberTable.hasAnyFrom(tx, batch.id(), origin)) {
+      MemberTable.requireNoneUnreadFrom(tx, batch.id(), origin);
+      if (upload.digest() == null) {
+        return Optional.of(UploadOutcome.Kind.NEEDS_DIGEST);
+      }
+    }
+    return Optional.of(UploadOutcome.Kind.NEEDS_VALIDATION)
+        .filter(_ -> !run.isValidated() && MemberTable.meetsOthers(tx, batch, upload));
+  }
+
   /** A member that had expired is asked again whatever its batch had asked of it. */
   private void join(Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, RunRow old) {
     long batchId = BatchTable.open(tx, upload.call(), upload.batch(), upload.time()).id();
     boolean wasIn =
         MemberTable.MEMBERS.get(tx, batchId, run.name()).filter(it -> !it.expired()).isPresent();
     MemberTable.join(tx, run, upload);
-    Rejections.mend(tx, upload);
+    if (run.isValidated()) {
+      Rejections.mend(tx, upload);
+    } else {
+      UnvalidatedMembers.add(tx, upload);
+    }
     if (suite != null) {
       GateTable.noteUpload(tx, batchId, suite.version());
       BatchTable.bind(tx, upload.batch(), suite, upload.suite().altered());
@@ -147,7 +186,15 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
     Tags tags = old.tags().with(tx, upload.call(), upload);
     RunRow run = old.uploadedAgain(block, ClusterState.clock(tx), tags);
     if (run.isLost()) {
-      run = run.withLogs(upload.logs(), upload.facts());
+      run = run.withLogs(upload.logs(), run.facts());
+    }
+    if (upload.early() && !run.isValidated()) {
+      RunFacts guess = run.facts();
+      run =
+          run.withLogs(
+              run.logs(),
+              RunFacts.guess(
+                  guess.tar(), guess.memoryBytes(), guess.unvalidated().asAcknowledged()));
     }
     if (upload.batch() == null || run.batches().contains(upload.batch())) {
       return run;

@@ -21,6 +21,10 @@ public record UploadOutcome(Kind kind, RunRow run, CheckRow check, long suiteId,
     /** The run that it repeats has gone, or has lost its logs. The node must store its own. */
     NEEDS_LOGS,
     NO_SUITE,
+    /** Its batch has runs from the same place. The node must send the digest of its logs. */
+    NEEDS_DIGEST,
+    /** It may join its batch only as a validated run. Nothing of it is recorded. */
+    NEEDS_VALIDATION,
     /** For now, as by a {@link Refusal}. */
     REFUSED
   }

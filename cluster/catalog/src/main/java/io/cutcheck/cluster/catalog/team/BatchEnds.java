@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.batch.Totals;
+import io.cutcheck.cluster.catalog.batch.UnvalidatedMembers;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import java.util.ArrayList;
@@ -85,7 +86,10 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
   private static boolean isIdle(Rows rows, BatchRow batch) {
     List<Totals> totals = ResultTable.TOTALS.values(rows, batch.id()).toList();
     boolean unasked = totals.isEmpty() && batch.counts().stored() > 0;
-    return batch.order() == 0 && !unasked && totals.stream().noneMatch(BatchEnds::anyRunning);
+    return batch.order() == 0
+        && !unasked
+        && !UnvalidatedMembers.hasAny(rows, batch.id())
+        && totals.stream().noneMatch(BatchEnds::anyRunning);
   }
 
   private static boolean hasAllRuns(BatchRow batch) {

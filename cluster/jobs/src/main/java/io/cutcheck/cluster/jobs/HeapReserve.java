@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.upload;
+package io.cutcheck.cluster.jobs;
 
 import java.lang.ref.SoftReference;
 
