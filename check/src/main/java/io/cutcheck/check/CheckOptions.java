@@ -3,13 +3,17 @@ package io.cutcheck.check;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Spill;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.trace.Trace;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /**
  * How to check.
  *
- * @param budget the limit on a question's work in steps, for questions that give none of their own
+ * @param budget the limit on a question's work in steps, for questions that give none of their own;
+ *     empty for the default
  * @param proofs whether verdicts carry their full evidence, which may be large
  * @param certify whether the independent checker examines every verdict before it is published
  * @param workers where a search's units run; this never changes a verdict
@@ -17,7 +21,7 @@ import java.nio.file.Path;
  * @param safePoint where the work can be paused or cancelled
  */
 public record CheckOptions(
-    long budget,
+    OptionalLong budget,
     boolean proofs,
     boolean certify,
     Workers workers,
@@ -27,7 +31,7 @@ public record CheckOptions(
 
   public static final CheckOptions DEFAULT =
       new CheckOptions(
-          DEFAULT_BUDGET,
+          OptionalLong.empty(),
           false,
           true,
           Workers.inline(),
@@ -35,12 +39,20 @@ public record CheckOptions(
           SafePoint.ON_INTERRUPT);
 
   public CheckOptions {
-    if (budget < 0) {
-      throw new IllegalArgumentException("a budget can't be negative: " + budget);
+    if (budget.orElse(0) < 0) {
+      throw new IllegalArgumentException("a budget can't be negative: " + budget.getAsLong());
     }
   }
 
+  Budget budgetFor(Question question, Trace trace) {
+    return Budget.of(trace, question.budget().isPresent() ? question.budget() : budget, safePoint);
+  }
+
   public CheckOptions withBudget(long steps) {
+    return withBudget(OptionalLong.of(steps));
+  }
+
+  public CheckOptions withBudget(OptionalLong steps) {
     return new CheckOptions(steps, proofs, certify, workers, spill, safePoint);
   }
 

@@ -21,6 +21,7 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Bindings;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
@@ -127,8 +128,7 @@ public final class Checker {
     } else if (question.query().judgesSchedules()) {
       return new WholeQueryVerdict(this, detector, certifier, question, fit, options).verdict();
     }
-    Budget budget =
-        new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
+    Budget budget = options.budgetFor(question, trace);
     Decision decision =
         detector.decide(
             fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
@@ -255,7 +255,10 @@ public final class Checker {
       List<String> warnings,
       Budget budget,
       CheckOptions options) {
-    Meter meter = certifier.meter(budget.remaining(), options.safePoint());
+    boolean isByWindows = decision.derivation().orElse(null) instanceof Derivation.SolvedWindows;
+    Meter meter =
+        certifier.meter(
+            isByWindows ? budget.withSetAside() : budget.remaining(), options.safePoint());
     Outcome outcome;
     try {
       outcome = confirmed(question, decision, meter, options);
@@ -266,6 +269,7 @@ public final class Checker {
         certifier
             .complete(Verdict.of(question, outcome, warnings), question, decision, meter, options)
             .withStats(Map.of("steps", budget.used(), "checker_steps", meter.used()));
+    budget.chargeCheck(Math.max(0, meter.used() - verifier.freeSteps()), isByWindows);
     return options.proofs() && decision instanceof Decision.Held held && !held.tuple().isEmpty()
         ? verdict.withDetail(Verifier.BINDINGS, new Bindings(held.tuple()))
         : verdict;

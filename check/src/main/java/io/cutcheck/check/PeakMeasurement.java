@@ -43,10 +43,14 @@ final class PeakMeasurement implements PeakSearch.Engine {
   private final Question question;
   private final Fit fit;
   private final CheckOptions options;
-  private long stepsLeft;
+  private final long largerBudget;
+  private Budget budget;
+  private boolean windowsToCome = true;
   private long freeForPlanning;
   private long freeForValues;
   private long lastAsked;
+  private long earlierSteps;
+  private long checkerSteps;
 
   PeakMeasurement(
       Checker checker,
@@ -61,7 +65,8 @@ final class PeakMeasurement implements PeakSearch.Engine {
     this.question = question;
     this.fit = fit;
     this.options = options;
-    this.stepsLeft = question.budget().orElse(options.budget());
+    this.budget = options.budgetFor(question, certifier.trace());
+    this.largerBudget = budget.larger();
     this.freeForPlanning = FREE_QUESTIONS * Budget.freeSteps(certifier.trace());
     this.freeForValues = FREE_QUESTIONS * certifier.verifier().freeSteps();
   }
@@ -69,26 +74,27 @@ final class PeakMeasurement implements PeakSearch.Engine {
   @Override
   public Ascent passes(long value) {
     lastAsked = value;
-    Budget budget = budget();
+    earlierSteps += budget.used();
+    budget = budget.rest(freeForPlanning);
     Ascent ascent =
         detector.climb(
             fit.query().passing(value),
             question.skew(),
+            windowsToCome,
             budget,
             options.workers().spillingTo(options.spill()));
-    stepsLeft = budget.remaining();
     freeForPlanning = Math.max(0, freeForPlanning - budget.planning().used());
-
     return ascent;
   }
 
   @Override
   public long valueAt(int[] cut) {
+    long stepsLeft = budget.remaining();
     Meter meter = certifier.meter(stepsLeft, options.safePoint());
     meter.allowOnly(freeForValues + Math.min(stepsLeft, Long.MAX_VALUE - freeForValues));
     long value = certifier.verifier().valueAt(question, cut, meter);
     freeForValues = Math.max(0, freeForValues - meter.used());
-    stepsLeft = Math.min(stepsLeft, meter.remaining());
+    budget.chargeSearch(Math.max(0, stepsLeft - meter.remaining()));
     return value;
   }
 
@@ -108,10 +114,6 @@ final class PeakMeasurement implements PeakSearch.Engine {
     }
   }
 
-  private Budget budget() {
-    return new Budget(certifier.trace(), stepsLeft, freeForPlanning, options.safePoint());
-  }
-
   private Optional<Decision.Incomplete> climb(PeakSearch search) {
     try {
       return search.climb(new int[certifier.trace().processNames().size()]);
@@ -126,13 +128,17 @@ final class PeakMeasurement implements PeakSearch.Engine {
         && question.tolerance().allows(search.best().get().value(), search.limit().get().value());
   }
 
-  private void narrowByWindows(PeakSearch search, Decision.Incomplete open) {
-    var whole =
-        new Budget(
-            certifier.trace(), question.budget().orElse(options.budget()), options.safePoint());
-    detector
-        .enclose(fit.query(), question.tolerance(), question.skew(), open, whole)
-        .ifPresent(search::narrow);
+  /** The windows have their turn, and then the search, if it has had none. */
+  private Optional<Decision.Incomplete> narrow(PeakSearch search, Decision.Incomplete open) {
+    windowsToCome = false;
+    if (!isNearEnough(search) && open.suggestedBudget() > 0) {
+      detector
+          .enclose(fit.query(), question.tolerance(), question.skew(), budget)
+          .ifPresent(search::narrow);
+    }
+    return open.equals(Ascent.UNSEARCHED) && !isNearEnough(search)
+        ? climb(search)
+        : Optional.of(open);
   }
 
   /** The plan of the climb's last question: the proof of the peak, or the one left open. */
@@ -153,7 +159,7 @@ final class PeakMeasurement implements PeakSearch.Engine {
     PeakSearch search = new PeakSearch(this, question.query().modality());
     Optional<Decision.Incomplete> open = climb(search);
     Optional<PeakSearch.Limit> climbed = search.limit();
-    open.filter(_ -> !isNearEnough(search)).ifPresent(it -> narrowByWindows(search, it));
+    open = open.flatMap(it -> narrow(search, it));
     Optional<End> limit = search.limit().map(this::neverPassed);
     Optional<End> proved = limit.filter(it -> !Certification.isPartial(it.claim));
     boolean isMeasured = isNearEnough(search);
@@ -173,7 +179,8 @@ final class PeakMeasurement implements PeakSearch.Engine {
       proved = climbed.map(this::neverPassed).filter(it -> !Certification.isPartial(it.claim));
     }
     return incomplete(
-        open.orElse(new Decision.Incomplete("search", "its witness was too costly to confirm", 0)),
+        open.filter(_ -> !isMeasured)
+            .orElse(new Decision.Incomplete("search", "its witness was too costly to confirm", 0)),
         reached,
         proved);
   }
@@ -223,25 +230,28 @@ final class PeakMeasurement implements PeakSearch.Engine {
 
   private Verdict confirm(Query claim, Expectation expect, Decision evidence) {
     Question asked = question.withQuery(claim).withExpect(expect);
-    return checker.publish(asked, evidence, List.of(), budget(), options);
+    Verdict verdict = checker.publish(asked, evidence, List.of(), budget, options);
+    checkerSteps += verdict.stats().getOrDefault("checker_steps", 0L);
+    return verdict;
   }
 
   /** Both ends have been confirmed in full, as far as that was asked for. */
   private Verdict incomplete(Decision.Incomplete open, Optional<End> reached, Optional<End> limit) {
-    long given = question.budget().orElse(options.budget());
-    long more = Math.max(Budget.DEFAULT_STEPS, 4 * Math.min(given, Long.MAX_VALUE / 4));
     Map<String, Json> details = bounds(reached, limit);
     reached.ifPresent(it -> details.put(BoundWitness.KEY, new BoundWitness(witnessOf(it))));
     reached.ifPresent(it -> copy(it, details, Certification.DETAIL, Verifier.BINDINGS));
     limit.ifPresent(it -> copy(it, details, Certification.DETAIL, Verifier.PROOF));
     return with(
         new Outcome.Incomplete(
-            open.method(), open.coverage(), Math.max(more, open.suggestedBudget())),
+            open.method(), open.coverage(), Math.max(largerBudget, open.suggestedBudget())),
         details);
   }
 
   private Verdict with(Outcome outcome, Map<String, Json> details) {
-    Verdict verdict = Verdict.of(question, outcome, fit.warnings());
+    Verdict verdict =
+        Verdict.of(question, outcome, fit.warnings())
+            .withStats(
+                Map.of("steps", earlierSteps + budget.used(), "checker_steps", checkerSteps));
     for (Map.Entry<String, Json> detail : details.entrySet()) {
       verdict = verdict.withDetail(detail.getKey(), detail.getValue());
     }

@@ -48,9 +48,14 @@ final class PeakSearch {
     this.highest = modality == Modality.HIGHEST;
   }
 
-  /** Climbs from the empty cut. Returns the question that was left open, if one was. */
+  /**
+   * Climbs from the best cut so far, or else the empty one. Returns the question that was left
+   * open, if one was.
+   */
   Optional<Decision.Incomplete> climb(int[] emptyCut) {
-    best = new Reached(engine.valueAt(emptyCut), new Decision.Held("ends", emptyCut));
+    if (best == null) {
+      best = new Reached(engine.valueAt(emptyCut), new Decision.Held("ends", emptyCut));
+    }
     long gain = 0;
     for (int refutations = 0; limit == null || limit.value() != best.value(); ) {
       long from = rank(best.value());

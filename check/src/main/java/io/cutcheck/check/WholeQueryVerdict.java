@@ -36,8 +36,7 @@ record WholeQueryVerdict(
     CheckOptions options) {
   Verdict verdict() {
     Trace trace = certifier.trace();
-    Budget budget =
-        new Budget(trace, question.budget().orElse(options.budget()), options.safePoint());
+    Budget budget = options.budgetFor(question, trace);
     WholeQueryAnswer answer =
         detector.judge(
             fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));

@@ -18,6 +18,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -154,16 +155,34 @@ class OpenPeaksTest {
         .hasMessageContaining("a share from 0 to 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000_000, 30_000_000})
+  void theWindowsAndTheirCheckKeepToTheBudget(long budget) throws Exception {
+    Trace trace = gossip(24, 10_000);
+    var checker = new Checker(trace);
+    for (String query : List.of("highest " + RESIDUE, "possibly " + RESIDUE + " * 2 == 10001")) {
+      Map<String, Long> free =
+          checker.check(question(query, "budget = 0"), CheckOptions.DEFAULT).stats();
+      Map<String, Long> paid =
+          checker.check(question(query, "budget = " + budget), CheckOptions.DEFAULT).stats();
+      assertThat(stepsIn(paid) - stepsIn(free)).as(query).isLessThanOrEqualTo(budget + budget / 10);
+    }
+  }
+
+  private static long stepsIn(Map<String, Long> stats) {
+    return stats.get("steps") + stats.get("checker_steps");
+  }
+
   @Test
   void onALongRunTheWindowsDecideWhatTheSearchLeavesOpen() throws Exception {
     Trace trace = gossip(24, 10_000);
-    Verdict peak = check(trace, question("highest " + LAGGING, "budget = 50_000_000"));
+    Verdict peak = check(trace, question("highest " + LAGGING, ""));
     assertThat(peak.outcome().method()).isEqualTo("windows");
     assertThat(Certification.in(peak)).hasValue("confirmed in full");
     assertThat(new Verifier(trace).verify(peak, true).level()).isEqualTo(Finding.Level.IN_FULL);
 
     String beyond = "possibly " + LAGGING + " > " + ((Outcome.Measured) peak.outcome()).value();
-    Verdict never = check(trace, question(beyond, "budget = 50_000_000"));
+    Verdict never = check(trace, question(beyond, ""));
     assertThat(never.status()).isEqualTo(Status.NEVER_HELD);
     assertThat(never.outcome().method()).isEqualTo("windows");
     assertThat(new Verifier(trace).verify(never, true).level()).isEqualTo(Finding.Level.IN_FULL);

@@ -144,7 +144,7 @@ final class WindowClaims {
   private Derivation anyTiling(Trace trace) {
     int events = trace.events().count();
     int[] splits = events == 0 ? new int[0] : random.ints(random.nextInt(3), 0, events).toArray();
-    return new Derivation.SolvedWindows(splits, random.nextInt(4) == 0 ? events / 2 : 1000, 0);
+    return new Derivation.SolvedWindows(splits, random.nextInt(4) == 0 ? events / 2 : 1000);
   }
 
   private void claim(

@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.check.CheckOptions;
+import java.util.OptionalLong;
 import picocli.CommandLine.Option;
 
 /** The option {@code --budget} of the commands that answer questions. */
@@ -10,10 +11,12 @@ final class BudgetOption {
       paramLabel = "STEPS",
       converter = StepCountConverter.class,
       description =
-          "The limit on a query's work, for queries that give none (default: ${DEFAULT-VALUE}).")
-  private long steps = CheckOptions.DEFAULT_BUDGET;
+          "The limit on a query's work, for queries that give none (default: "
+              + CheckOptions.DEFAULT_BUDGET
+              + ", and more for windows).")
+  private Long steps;
 
-  long steps() {
-    return steps;
+  OptionalLong steps() {
+    return steps == null ? OptionalLong.empty() : OptionalLong.of(steps);
   }
 }

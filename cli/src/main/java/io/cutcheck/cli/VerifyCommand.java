@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -118,8 +119,11 @@ final class VerifyCommand implements Callable<Integer> {
     return new ReportVerifier.Engine() {
       @Override
       public Verdict decide(Question question, boolean withProofs) {
-        long steps = Math.max(budget, Math.max(options.budget(), question.budget().orElse(0)));
-        return checker.decide(question.withBudget(steps), options.withProofs(withProofs));
+        long steps = Math.max(budget, question.budget().orElse(0));
+        boolean isMore = steps > CheckOptions.DEFAULT_BUDGET;
+        return checker.decide(
+            question.withBudget(isMore ? OptionalLong.of(steps) : OptionalLong.empty()),
+            options.withProofs(withProofs));
       }
 
       @Override

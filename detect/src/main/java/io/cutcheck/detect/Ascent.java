@@ -8,6 +8,12 @@ import java.util.Optional;
  * @param summit present if the engine has found the peak instead. The decision is then its witness
  */
 public record Ascent(Decision decision, Optional<Ascent.Summit> summit) {
+  /** The rules leave it open, and it has not been searched. */
+  public static final Decision.Incomplete UNSEARCHED =
+      new Decision.Incomplete("windows", "nothing yet", 1);
+
+  static final Ascent LEFT_TO_WINDOWS = new Ascent(UNSEARCHED, Optional.empty());
+
   /** The value at the witness, and why it is never passed. */
   public record Summit(long value, Decision.NeverHeld proof) {}
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect;
 
 import io.cutcheck.detect.bind.Binder;
+import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.graph.EachBindingSolver;
 import io.cutcheck.detect.graph.GraphContext;
 import io.cutcheck.detect.graph.GraphSolver;
@@ -10,6 +11,7 @@ import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.scan.JoinResult;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -87,10 +90,10 @@ public final class Detector {
 
   public Decision decide(Query query, Budget budget, Workers workers) {
     if (!query.hasTabularForm()) {
-      Decision decision = byRules(query, budget, workers);
-      return query.modality() == Modality.POSSIBLY && decision instanceof Decision.Incomplete open
-          ? byWindows(query, open, budget)
-          : decision;
+      Plan plan = planner.plan(query, budget.planning());
+      return query.modality() == Modality.POSSIBLY && suitsWindows(plan, budget)
+          ? byWindowsAndSearch(query, (Conclusion.Open) plan.conclusion(), budget, workers)
+          : decisionOf(plan, query, budget, workers);
     }
     try (var parts = new PartSearch(workers)) {
       return GraphSolver.decide(query, contextOf(budget, parts));
@@ -119,12 +122,22 @@ public final class Detector {
         : Optional.of(decision instanceof Decision.Held);
   }
 
-  /** For a query that asks whether a peak {@linkplain Query#passing passes} a value. */
-  Ascent climb(Query query, Budget budget, Workers workers) {
+  /**
+   * For a query that asks whether a peak {@linkplain Query#passing passes} a value.
+   *
+   * @param windowsToCome whether to leave it open, unsearched, if the windows should go first
+   */
+  Ascent climb(Query query, boolean windowsToCome, Budget budget, Workers workers) {
     if (query.predicate().hasTabularForm()) {
       return new Ascent(decide(query, budget, workers), Optional.empty());
     }
     Plan plan = planner.plan(query, true, budget.planning());
+    if (windowsToCome && suitsWindows(plan, budget)) {
+      if (isWide((Conclusion.Open) plan.conclusion())) {
+        return Ascent.LEFT_TO_WINDOWS;
+      }
+      budget.setAsideForWindows();
+    }
     return new Ascent(
         decisionOf(plan, query, budget, workers),
         plan.conclusion() instanceof Conclusion.Peak it
@@ -153,33 +166,55 @@ public final class Detector {
         });
   }
 
-  private Decision byRules(Query query, Budget budget, Workers workers) {
-    return decisionOf(planner.plan(query, budget.planning()), query, budget, workers);
+  private static boolean suitsWindows(Plan plan, Budget budget) {
+    return plan.conclusion() instanceof Conclusion.Open
+        && !budget.stoppedPlanning()
+        && budget.forWindows() > 0;
   }
 
-  private Decision byWindows(Query query, Decision.Incomplete open, Budget budget) {
-    Enclosure found =
-        budget.forWindows(trace).remaining() == 0
-            ? null
-            : enclose(query, Tolerance.NONE, open, budget).orElse(null);
-    if (found == null || found.reached() != found.limit()) {
-      return open;
+  private boolean isWide(Conclusion.Open open) {
+    return Subformulas.processesOf(open.formula(), trace).cardinality()
+        > EngineLimits.PROCESSES_FOR_SEARCH_FIRST;
+  }
+
+  private Decision byWindowsAndSearch(
+      Query query, Conclusion.Open open, Budget budget, Workers workers) {
+    long larger = budget.larger();
+    Decision decision;
+    if (isWide(open)) {
+      decision = searchPossibly(open, budget, workers, () -> byWindows(query, budget));
+    } else {
+      budget.setAsideForWindows();
+      Decision searched = searchPossibly(open, budget, workers, Optional::empty);
+      decision =
+          searched instanceof Decision.Incomplete
+              ? byWindows(query, budget).orElse(searched)
+              : searched;
     }
-    return found.reached() == 1 ? found.witness() : found.refutation();
+    return decision instanceof Decision.Incomplete it
+        ? new Decision.Incomplete(
+            it.method(), it.coverage(), Math.max(larger, it.suggestedBudget()))
+        : decision;
   }
 
-  /** For a {@code possibly} or a peak that the rules and the search have left open in this way. */
-  Optional<Enclosure> enclose(
-      Query query, Tolerance tolerance, Decision.Incomplete open, Budget budget) {
-    if (query.hasTabularForm() || open.suggestedBudget() == 0) {
+  private Optional<Decision> byWindows(Query query, Budget budget) {
+    return Optional.of(query)
+        .filter(_ -> budget.forWindows() > 0)
+        .flatMap(it -> enclose(it, Tolerance.NONE, budget))
+        .filter(it -> it.reached() == it.limit())
+        .map(it -> it.reached() == 1 ? it.witness() : it.refutation());
+  }
+
+  /** For a {@code possibly} or a peak that the rules have left open. */
+  Optional<Enclosure> enclose(Query query, Tolerance tolerance, Budget budget) {
+    if (query.hasTabularForm()) {
       return Optional.empty();
     }
-    Meter preparing = budget.forWritingOut(trace);
-    Meter solving = budget.forWindows(trace);
+    Meter solving = budget.planning().forOtherThread(budget.forWindows());
     Optional<Enclosure> found =
         new WindowSolver(order, new Binder(trace, indexes), WindowSolver.FEW_EVENTS)
-            .enclose(query, tolerance, preparing, solving);
-    budget.chargeSearch(solving.used());
+            .enclose(query, tolerance, budget.forWritingOut(), solving);
+    budget.chargeWindows(solving.used());
     return found;
   }
 
@@ -215,12 +250,17 @@ public final class Detector {
 
   private static Decision search(
       Modality modality, Conclusion.Open open, Budget budget, Workers workers) {
-    if (modality == Modality.DEFINITELY) {
-      return Search.definitely(open.order(), open.formula(), budget, workers);
-    }
-    Decision decision = Search.possibly(open.order(), open.formula(), budget, workers);
+    return modality == Modality.DEFINITELY
+        ? Search.definitely(open.order(), open.formula(), budget, workers)
+        : searchPossibly(open, budget, workers, Optional::empty);
+  }
+
+  private static Decision searchPossibly(
+      Conclusion.Open open, Budget budget, Workers workers, Supplier<Optional<Decision>> other) {
+    Decision decision = Search.possibly(open.order(), open.formula(), budget, workers, other);
     return decision
-            instanceof Decision.NeverHeld(String method, String coverage, Derivation searched)
+                instanceof Decision.NeverHeld(String method, String coverage, Derivation searched)
+            && searched instanceof Derivation.Searched
         ? new Decision.NeverHeld(method, coverage, open.completion().apply(searched))
         : decision;
   }

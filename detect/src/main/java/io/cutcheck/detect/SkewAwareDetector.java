@@ -47,17 +47,19 @@ public final class SkewAwareDetector {
   }
 
   /** For a query that asks whether a peak {@linkplain Query#passing passes} a value. */
-  public Ascent climb(Query query, ClockSkew skew, Budget budget, Workers workers) {
-    Ascent ascent = (ordersEvents(skew) ? under(skew) : unbounded).climb(query, budget, workers);
+  public Ascent climb(
+      Query query, ClockSkew skew, boolean windowsToCome, Budget budget, Workers workers) {
+    Ascent ascent =
+        (ordersEvents(skew) ? under(skew) : unbounded).climb(query, windowsToCome, budget, workers);
     return new Ascent(withoutTicks(ascent.decision()), ascent.summit());
   }
 
-  /** For a peak whose climb has ended in this way. Empty if the windows can't take it. */
+  /** For a peak that the climb has left open. Empty if the windows can't take it. */
   public Optional<Enclosure> enclose(
-      Query peak, Tolerance tolerance, ClockSkew skew, Decision.Incomplete open, Budget budget) {
+      Query peak, Tolerance tolerance, ClockSkew skew, Budget budget) {
     int processes = trace.processNames().size();
     return (ordersEvents(skew) ? under(skew) : unbounded)
-        .enclose(peak, tolerance, open, budget)
+        .enclose(peak, tolerance, budget)
         .map(
             it ->
                 new Enclosure(

@@ -93,8 +93,11 @@ public record Question(
   }
 
   public Question withBudget(long steps) {
-    return new Question(
-        name, query, expect, OptionalLong.of(steps), tolerance, unset, unseen, skew, notes);
+    return withBudget(OptionalLong.of(steps));
+  }
+
+  public Question withBudget(OptionalLong steps) {
+    return new Question(name, query, expect, steps, tolerance, unset, unseen, skew, notes);
   }
 
   public Question withTolerance(Tolerance share) {

@@ -249,8 +249,10 @@ class HttpApiTest {
   void defaultsAndTheOrderOfKeysMakeNoNewQuestion() throws Exception {
     Sample.of(folder, "respelled", 6).upload(a);
     String plain = placeOfQuestion("");
-    assertThat(placeOfQuestion(", 'expect': 'never_held', 'budget': 1000000000, 'unset': {}"))
-        .isEqualTo(plain);
+    assertThat(placeOfQuestion(", 'expect': 'never_held', 'unset': {}")).isEqualTo(plain);
+    assertThat(placeOfQuestion("definitely", ", 'budget': 1000000000"))
+        .isEqualTo(placeOfQuestion("definitely", ""));
+    assertThat(placeOfQuestion(", 'budget': 1000000000")).isNotEqualTo(plain);
     assertThat(placeOfQuestion(", 'unset': {'u': 0, 'v': false}"))
         .isEqualTo(placeOfQuestion(", 'unset': {'v': false, 'u': 0}"))
         .isNotEqualTo(plain);
@@ -259,7 +261,11 @@ class HttpApiTest {
   }
 
   private static String placeOfQuestion(String moreKeys) throws Exception {
-    String body = ("{'query': 'possibly true'" + moreKeys + "}").replace('\'', '"');
+    return placeOfQuestion("possibly", moreKeys);
+  }
+
+  private static String placeOfQuestion(String modality, String moreKeys) throws Exception {
+    String body = ("{'query': '" + modality + " true'" + moreKeys + "}").replace('\'', '"');
     return a.post("/v1/runs/respelled/queries?wait=100", body).is(200).header("Location");
   }
 

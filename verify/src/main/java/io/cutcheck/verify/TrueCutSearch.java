@@ -14,7 +14,6 @@ import io.cutcheck.verify.formula.JoinFormula;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.limits.SearchTooLong;
 import io.cutcheck.verify.rules.GroundChecker;
 import java.util.List;
@@ -53,7 +52,7 @@ record TrueCutSearch(
         }
         yield cut;
       }
-      case Derivation.SolvedWindows it -> ground.trueCut(predicate, it, meterFor(it));
+      case Derivation.SolvedWindows it -> ground.trueCut(predicate, it, meter);
       default -> {
         JoinPlan plan = step instanceof Derivation.Join join ? join.plan() : JoinPlan.AS_WRITTEN;
 
@@ -64,15 +63,6 @@ record TrueCutSearch(
             : either(grounding, joining);
       }
     };
-  }
-
-  /**
-   * Windows have steps of their own, as in the engine, whose search has spent the budget by then.
-   */
-  private Meter meterFor(Derivation.SolvedWindows step) {
-    long most = CheckerLimits.WINDOW_STEPS_AN_EVENT * joins.clocks().run().events();
-    long own = Math.min(most, CheckerLimits.WINDOW_FACTOR * Math.clamp(step.steps(), 0, most));
-    return meter.forOtherThread(Math.min(meter.remaining(), usualSteps) + own);
   }
 
   /** Among the cuts of a schedule that is known to be one of this run. */

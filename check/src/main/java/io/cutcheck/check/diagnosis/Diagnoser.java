@@ -242,7 +242,10 @@ public final class Diagnoser {
       sentences.add("It is true at no consistent cut at all.");
       return amongAllCuts(question, sentences);
     }
-    long budget = Math.min(question.budget().orElse(options.budget()), CheckOptions.DEFAULT_BUDGET);
+    long budget =
+        Math.min(
+            question.budget().orElse(options.budget().orElse(Long.MAX_VALUE)),
+            CheckOptions.DEFAULT_BUDGET);
     return ask(question.withBudget(budget), question.query(), quick.withProofs(true))
             instanceof Outcome.Avoidable avoidable
         ? alongSchedule(question, avoidable.schedule().orElseThrow().turns(), sentences)

@@ -1,6 +1,9 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -44,6 +47,25 @@ public final class Subformulas {
     }
     return Optional.of(
         all.stream().filter(StepFunction.class::isInstance).map(StepFunction.class::cast).toList());
+  }
+
+  /** The processes whose events can change it. */
+  public static BitSet processesOf(Object whole, Trace trace) {
+    BitSet processes = new BitSet();
+    for (Object part : within(whole)) {
+      if (part instanceof StepFunction steps) {
+        processes.set(steps.process());
+      } else if (part instanceof InFlightSum sum) {
+        for (int at = 0; at < sum.size(); at++) {
+          int receive = trace.messages().receiveEvent(sum.message(at));
+          processes.set(trace.events().processOf(trace.messages().sendEvent(sum.message(at))));
+          if (receive != Messages.LOST) {
+            processes.set(trace.events().processOf(receive));
+          }
+        }
+      }
+    }
+    return processes;
   }
 
   /** The whole and everything in it, each once, in an order that depends only on their shape. */

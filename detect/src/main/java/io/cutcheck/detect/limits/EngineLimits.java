@@ -21,12 +21,18 @@ public final class EngineLimits {
   public static final long LAST_RESORT_STEPS_PER_EVENT = 500;
 
   /**
-   * Where the search gives up, windows get so many times the budget, but no more than so many steps
+   * The default budget has so many more steps for windows and their check, but no more than so many
    * for each event.
    */
-  public static final int WINDOW_BUDGETS = 16;
+  public static final long DEFAULT_WINDOW_STEPS = 40_000_000_000L;
 
-  public static final long WINDOW_STEPS_PER_EVENT = 50_000;
+  public static final long DEFAULT_WINDOW_STEPS_PER_EVENT = 125_000;
+
+  /** The engine's share of the steps for windows. Their check has the rest. */
+  public static final int WINDOW_PERCENT = 40;
+
+  /** The search can cover a formula on so many processes, and so goes before the windows. */
+  public static final int PROCESSES_FOR_SEARCH_FIRST = 20;
 
   /** On a shorter run they would get too few steps to do what the search could not. */
   public static final int LEAST_EVENTS_FOR_WINDOWS = 10_000;

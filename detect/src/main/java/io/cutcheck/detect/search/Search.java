@@ -43,7 +43,16 @@ public final class Search {
 
   public static Decision possibly(
       EventOrder order, Formula formula, Budget given, Workers workers) {
-    long budget = given.remaining();
+    return possibly(order, formula, given, workers, Optional::empty);
+  }
+
+  /** Another method has its turn after the walks, and before the space is covered. */
+  public static Decision possibly(
+      EventOrder order,
+      Formula formula,
+      Budget given,
+      Workers workers,
+      Supplier<Optional<Decision>> afterWalks) {
     Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     InputHistories tracks = new InputHistories(program);
@@ -55,15 +64,20 @@ public final class Search {
             program::fingerprint,
             program.safePoint());
     try (WorkerSession session = workers.openSession(search)) {
-      long walking = stepsForWalking(whole, ANNEALING_EFFORT, budget);
+      long walking = stepsForWalking(whole, ANNEALING_EFFORT, given.remaining());
       Optional<SimulatedAnnealing.Found> annealed =
           walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
       if (annealed.isPresent()) {
         given.chargeSearch(annealed.get().steps());
         return new Decision.Held(METHOD, annealed.get().cut());
       }
-      UnitLedger.Result result = search.drive(session, budget - walking);
-      given.chargeSearch(walking + search.ledger().tally().steps());
+      given.chargeSearch(walking);
+      Optional<Decision> other = afterWalks.get();
+      if (other.isPresent()) {
+        return other.get();
+      }
+      UnitLedger.Result result = search.drive(session, given.remaining());
+      given.chargeSearch(search.ledger().tally().steps());
       return switch (result) {
         case UnitLedger.Witness(int[] positions) ->
             new Decision.Held(METHOD, program.space().cutAt(positions));

@@ -68,8 +68,7 @@ final class WindowSearch {
   }
 
   Derivation derivation() {
-    return new Derivation.SolvedWindows(
-        starts.stream().map(timeline::hubEvent).toArray(), widest, meter.used());
+    return new Derivation.SolvedWindows(starts.stream().map(timeline::hubEvent).toArray(), widest);
   }
 
   /** Until the bound is near enough to the best value, or a limit is reached. */

@@ -91,9 +91,8 @@ public sealed interface Derivation {
    * its derivation.
    *
    * @param widest the most open events of a window that the engine gave to the solver
-   * @param steps what all windows cost the engine
    */
-  record SolvedWindows(int[] splits, int widest, long steps) implements Derivation {}
+  record SolvedWindows(int[] splits, int widest) implements Derivation {}
 
   /**
    * The regular conjuncts tie events together. Some disjuncts of the others are false once the

@@ -16,11 +16,6 @@ public final class CheckerLimits {
    */
   public static final int SEARCH_FACTOR = 4;
 
-  /** Windows get so many times the engine's steps for them, and at most so many an event. */
-  public static final int WINDOW_FACTOR = 4;
-
-  public static final long WINDOW_STEPS_AN_EVENT = 200_000;
-
   /** The inputs of the gates of one window, at about 50 bytes each. */
   public static final long WINDOW_INPUTS = 6_000_000;
 

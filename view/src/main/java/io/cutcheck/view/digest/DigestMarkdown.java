@@ -112,8 +112,8 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
         costs.undecided().stream()
             .map(
                 it ->
-                    "- %s ran out of budget in %s\n"
-                        .formatted(code(it.question()), runs(it.incomplete())))
+                    "- %s ran out of budget in %s%s\n"
+                        .formatted(code(it.question()), runs(it.incomplete()), costs.wayOut(it)))
             .collect(joining());
     return (dearest.isEmpty() ? "" : "\n## Dearest questions\n\n" + dearest)
         + (undecided.isEmpty() ? "" : "\n## Undecided questions\n\n" + undecided);

@@ -45,6 +45,17 @@ public record QuestionCosts(long millis, List<Share> dearest, List<Share> undeci
             .toList());
   }
 
+  /** For a question that stays open in run after run. */
+  String wayOut(Share share) {
+    return share.incomplete < 2
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            ", and took %,.2f s in all. Give it a `tolerance` if it is a peak, a `skew`, or a"
+                + " smaller `budget`",
+            share.millis / 1000.0);
+  }
+
   String timeOf(Share share) {
     return String.format(
         Locale.ROOT,

@@ -155,6 +155,10 @@ class DigestAccumulatorTest {
     assertThat(accumulator.digest("b", "s").markdown(""))
         .containsSubsequence("`second` took 1.50 s, 75% of all", "`first` took 0.50 s, 25% of all")
         .endsWith("## Undecided questions\n\n- `first` ran out of budget in 1 run\n");
+    accumulator.add(RunTraits.named("r2"), List.of(open, FINE), null);
+    accumulator.addCosts(List.of(750L, 0L));
+    assertThat(accumulator.digest("b", "s").markdown(""))
+        .contains("`first` ran out of budget in 2 runs, and took 1.25 s in all. Give it a");
   }
 
   @Test

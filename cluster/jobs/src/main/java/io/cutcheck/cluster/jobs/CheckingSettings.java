@@ -22,9 +22,10 @@ public record CheckingSettings(
     if (cores < 1 || memoryBytes < 1) {
       throw new IllegalArgumentException("a node needs a core and some memory");
     }
-    if (maxBudget < options.budget()) {
+    if (maxBudget < options.budget().orElse(CheckOptions.DEFAULT_BUDGET)) {
       throw new IllegalArgumentException(
-          "--max-budget can't be below the default budget, " + options.budget());
+          "--max-budget can't be below the default budget, "
+              + options.budget().orElse(CheckOptions.DEFAULT_BUDGET));
     }
   }
 }

@@ -11,6 +11,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -92,7 +93,9 @@ record AdHocQuestion(Question question, String toml) {
     if (asked.expect() == Question.of(asked.name(), asked.query()).expect()) {
       table.remove("expect");
     }
-    if (asked.budget().equals(OptionalLong.of(CheckOptions.DEFAULT_BUDGET))) {
+    // Any other question may reach the windows, for which the default has more steps.
+    if (asked.query().modality() == Modality.DEFINITELY
+        && asked.budget().equals(OptionalLong.of(CheckOptions.DEFAULT_BUDGET))) {
       table.remove("budget");
     }
     table.remove("unset");
