@@ -85,7 +85,7 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     String home = "";
     for (Entry entry : tar == null ? List.<Entry>of() : entries) {
       String folder = entry.folder();
-      if (Compression.of(entry.name()) == null || entry.name().startsWith(AppleDouble.PREFIX)) {
+      if (!LogName.isLog(entry.name()) || entry.name().startsWith(AppleDouble.PREFIX)) {
         continue;
       }
       if (folder.isEmpty()) {
@@ -130,22 +130,22 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     return files;
   }
 
-  static Archive inMemory(Map<String, byte[]> files) {
+  static Archive inMemory(Map<String, byte[]> files) throws IOException, RejectedRun {
     var entries = new ArrayList<Entry>();
     files.forEach(
         (path, bytes) ->
             entries.add(new Entry(path, bytes.length, () -> new ByteArrayInputStream(bytes))));
-    return of(entries, null);
+    return of(Tapes.joined(entries), null);
   }
 
   /** Files on this machine, by the paths that they have in the run. */
-  static Archive ofFiles(Map<String, Path> files) throws IOException {
+  static Archive ofFiles(Map<String, Path> files) throws IOException, RejectedRun {
     var entries = new ArrayList<Entry>();
     for (var file : files.entrySet()) {
       Path place = file.getValue();
       entries.add(new Entry(file.getKey(), Files.size(place), () -> Files.newInputStream(place)));
     }
-    return of(entries, null);
+    return of(Tapes.joined(entries), null);
   }
 
   /** Links are followed: they are on the user's own disk. */
@@ -158,7 +158,7 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     }
     boolean hasManifest = Files.isRegularFile(folder.resolve(Manifest.FILE));
     list(folder.toRealPath(), "", entries, seen, hasManifest);
-    return of(entries, null);
+    return of(Tapes.joined(entries), null);
   }
 
   private static void list(
@@ -214,11 +214,16 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
 
   /** Whether a file at this path would be a log or a manifest. */
   static boolean isNameOfAPart(String path) {
-    return Compression.of(path) != null || ("/" + path).endsWith("/" + Manifest.FILE);
+    return LogName.isLog(path) || ("/" + path).endsWith("/" + Manifest.FILE);
   }
 
   /** Whether the file is, or may have been meant as, a log or a manifest. */
   static boolean matters(String path) {
+    return isJsonLike(path) || LogName.isColumnLog(path) || Tapes.isTape(path);
+  }
+
+  /** A column log under a wrong name needs no such test, since it is no text. */
+  static boolean isJsonLike(String path) {
     String name = path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
     return name.contains(".jsonl")
         || name.contains(".ndjson")

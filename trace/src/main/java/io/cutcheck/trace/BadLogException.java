@@ -22,6 +22,11 @@ final class BadLogException extends RuntimeException {
     return malformed("the key " + quote(key) + " is repeated");
   }
 
+  static BadLogException unknownProcess(JsonString name) {
+    return new BadLogException(
+        Problem.Code.UNKNOWN_PROCESS, "sends to " + name.quoted() + ", which has no log");
+  }
+
   static BadLogException tooLarge(String what, String limit, long value) {
     return new BadLogException(
         Problem.Code.TOO_LARGE, what + ": the limit " + limit + " is " + value);

@@ -29,7 +29,10 @@ final class ByteWords {
   /** Entry {@code 16 + n} selects a word's first n bytes: none below 0, and all above 8. */
   private static final long[] MASKS = new long[16 + SHORT_BYTES + 1];
 
+  private static final long[] POWERS_OF_TEN = new long[19];
+
   static {
+    Arrays.setAll(POWERS_OF_TEN, power -> Math.powExact(10L, power));
     Arrays.setAll(MASKS, at -> at <= 16 ? 0 : -1L >>> 64 - 8 * Math.min(at - 16, 8));
   }
 
@@ -93,6 +96,12 @@ final class ByteWords {
     long pairs = digits * (10 << 8 | 1) >>> 8 & 0x00ff00ff00ff00ffL;
     long fours = pairs * (100 << 16 | 1) >>> 16 & 0x0000ffff0000ffffL;
     return fours * (10_000L << 32 | 1) >>> 32;
+  }
+
+  /** How many decimal digits a number has that is not negative. */
+  static int digitsOf(long number) {
+    int guess = (Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * 1233 >> 12;
+    return guess + (int) (POWERS_OF_TEN[guess] - 1 - (number | 1) >>> 63);
   }
 
   /** The first line feed. */

@@ -2,7 +2,7 @@ package io.cutcheck.trace;
 
 /**
  * One column of a {@link PartialTrace}: an append-only list of entries, each a position (a state,
- * an event or a message) and a value. Positions never fall.
+ * an event or a message) and a value. Positions never fall, but for timestamps.
  *
  * <p>Nearly all entries take four bytes, as differences from the entry before: a zero bit, the gap
  * in position, and the change in value. The others have a one bit, and then both numbers in full.
@@ -16,7 +16,7 @@ final class ColumnBuilder extends RecordBuffer {
   final PartialTrace part;
   final String name;
 
-  /** For a map's values, null until it has one. */
+  /** Null until it has a value. */
   ValueType type;
 
   /** Where the column was given its type. */
@@ -41,6 +41,55 @@ final class ColumnBuilder extends RecordBuffer {
     this.type = type;
   }
 
+  void declare(ValueType firstType, SourceLine line) {
+    type = firstType;
+    firstValue = line;
+  }
+
+  /** Adds entries whose positions are the owners plus the offset. */
+  void addAll(int[] owners, int offset, long[] values, int count) {
+    for (int done = 0; done < count; ) {
+      done = addBriefly(owners, offset, values, done, count);
+      if (done < count) {
+        add(owners[done] + offset, values[done]);
+        done++;
+      }
+    }
+  }
+
+  /** Stops before an entry that needs more than four bytes, or a new block; returns which. */
+  private int addBriefly(int[] owners, int offset, long[] values, int from, int count) {
+    int to = from + Math.clamp((limit - end - Integer.BYTES) / Integer.BYTES, 0, count - from);
+    byte[] target = bytes;
+    int at = end;
+    int owner = lastPosition - offset;
+    long value = lastValue;
+    long low = least;
+    long high = greatest;
+    int i = from;
+    for (; i < to; i++) {
+      int gap = owners[i] - owner;
+      long change = values[i] - value;
+      int entry = ((int) change << GAP_BITS | gap) << 1;
+      if (gap >>> GAP_BITS != 0 || entry >> GAP_BITS + 1 != change) {
+        break;
+      }
+      ByteWords.putWord(target, at, entry);
+      at += Integer.BYTES;
+      owner += gap;
+      value += change;
+      low = Math.min(low, value);
+      high = Math.max(high, value);
+    }
+    end = at;
+    lastPosition = owner + offset;
+    lastValue = value;
+    least = low;
+    greatest = high;
+    size += i - from;
+    return i;
+  }
+
   void add(int position, long value) {
     if (!addBriefly(position - lastPosition, value - lastValue)) {
       addInFull(position, value);
@@ -52,7 +101,7 @@ final class ColumnBuilder extends RecordBuffer {
 
   private boolean addBriefly(int gap, long change) {
     int entry = ((int) change << GAP_BITS | gap) << 1;
-    if (gap > GAP_MASK || entry >> GAP_BITS + 1 != change || end + Long.BYTES > limit) {
+    if (gap >>> GAP_BITS != 0 || entry >> GAP_BITS + 1 != change || end + Long.BYTES > limit) {
       return false;
     }
     ByteWords.putWord(bytes, end, entry);
@@ -97,7 +146,7 @@ final class ColumnBuilder extends RecordBuffer {
   }
 
   /**
-   * Passes on the entries in order. Strings get the codes that they have in the whole run.
+   * Passes on the entries in order.
    *
    * @param firstIndex what the first entry counts as
    * @param offset is added to each position
@@ -108,9 +157,7 @@ final class ColumnBuilder extends RecordBuffer {
     for (SlabAllocator.Block block : blocks()) {
       for (int at = block.from(); at < block.to(); index += batch.count) {
         at = batch.decode(block.bytes(), at, block.to(), offset);
-        if (type == ValueType.STRING) {
-          batch.translate(part.stringCodes);
-        }
+        
         reader.read(index, batch.positions, batch.values, batch.count);
       }
     }
@@ -155,10 +202,6 @@ final class ColumnBuilder extends RecordBuffer {
       return at;
     }
 
-    void translate(int[] codes) {
-      for (int i = 0; i < count; i++) {
-        values[i] = codes[(int) values[i]];
-      }
-    }
+    
   }
 }

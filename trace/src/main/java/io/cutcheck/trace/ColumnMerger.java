@@ -8,9 +8,9 @@ import java.util.function.ToIntFunction;
  * Joins the pieces that the partial traces hold of one column.
  *
  * @param pieces in process order
- * @param stringCount how many of the run's strings are values; its keys come after those
+ * @param strings null for a column of another type
  */
-record ColumnMerger(List<ColumnBuilder> pieces, Events events, int stringCount) {
+record ColumnMerger(List<ColumnBuilder> pieces, Events events, StringNumbering strings) {
   /** For a column whose positions are {@linkplain PartialTrace#state states}. */
   Variable toVariable() {
     int[] states = new int[size()];
@@ -87,14 +87,22 @@ record ColumnMerger(List<ColumnBuilder> pieces, Events events, int stringCount) 
   private void read(ToIntFunction<PartialTrace> offset, BatchReader reader) {
     int index = 0;
     for (ColumnBuilder piece : pieces) {
-      piece.read(index, offset.applyAsInt(piece.part), reader);
+      piece.read(
+          index,
+          offset.applyAsInt(piece.part),
+          (first, positions, batch, count) -> {
+            if (piece.type == ValueType.STRING) {
+              strings.translate(piece.part, batch, count);
+            }
+            reader.read(first, positions, batch, count);
+          });
       index += piece.size();
     }
   }
 
   private PackedLongs newValues(int length, boolean withZero) {
     if (any().type == ValueType.STRING) {
-      return new PackedLongs(length, 0, size() == 0 ? 0 : stringCount - 1);
+      return new PackedLongs(length, 0, size() == 0 ? 0 : strings.size() - 1);
     }
     long least = withZero ? 0 : Long.MAX_VALUE;
     long greatest = withZero ? 0 : Long.MIN_VALUE;

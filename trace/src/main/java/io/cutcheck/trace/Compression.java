@@ -1,28 +1,18 @@
 package io.cutcheck.trace;
 
-/** How a log is stored, as its file name tells. */
+/** How a log is compressed. A converted log's header has the ordinal of its source's, plus one. */
 enum Compression {
-  NONE(".jsonl"),
-  ZSTD(".jsonl.zst"),
-  GZIP(".jsonl.gz");
+  NONE(""),
+  ZSTD(".zst"),
+  GZIP(".gz");
 
-  private final String ending;
+  final String suffix;
 
-  Compression(String ending) {
-    this.ending = ending;
+  Compression(String suffix) {
+    this.suffix = suffix;
   }
 
-  /** Null if the file is no log. */
   static Compression of(String fileName) {
-    for (Compression compression : values()) {
-      if (fileName.endsWith(compression.ending)) {
-        return compression;
-      }
-    }
-    return null;
-  }
-
-  String processOf(String fileName) {
-    return fileName.substring(0, fileName.length() - ending.length());
+    return fileName.endsWith(ZSTD.suffix) ? ZSTD : fileName.endsWith(GZIP.suffix) ? GZIP : NONE;
   }
 }

@@ -79,7 +79,7 @@ public final class FolderOfRuns {
       return false;
     }
     try (Archive files = Archive.ofFolder(child)) {
-      return files.entries().stream().anyMatch(file -> Compression.of(file.name()) != null)
+      return files.entries().stream().anyMatch(file -> LogName.isLog(file.name()))
           || files.others().stream().anyMatch(file -> mayBeRun(file.name(), file.content()));
     } catch (RejectedRun _) {
       return true;
@@ -102,9 +102,9 @@ public final class FolderOfRuns {
   private static List<String> processesIn(Path run) throws IOException {
     var processes = new ArrayList<String>();
     for (String name : fileNamesIn(run)) {
-      if (Compression.of(name) instanceof Compression kind
+      if (LogName.of(name) instanceof LogName log
           && !name.startsWith(AppleDouble.PREFIX)) {
-        processes.add(kind.processOf(name));
+        processes.add(log.process());
       }
     }
     return processes;

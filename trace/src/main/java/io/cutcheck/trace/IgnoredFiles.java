@@ -49,7 +49,7 @@ public final class IgnoredFiles {
   /** The path is from the folder in which the logs lie. */
   public boolean covers(String path) {
     if (isEmpty()
-        || Compression.of(path) != null
+        || LogName.isLog(path)
         || path.equals(Manifest.FILE)
         || path.endsWith(Archive.LACKS_AN_EVENT)) {
       return false;

@@ -107,9 +107,17 @@ final class JsonString {
     }
   }
 
-  /** Passes one character of several bytes, by table 3-7 of the Unicode standard. */
   private static int afterCharacter(byte[] line, int at) {
-    int lead = line[at] & 0xff;
+    int size = sizeOfCharacter(line, at);
+    if (size == 0) {
+      throw BadLogException.malformed("a string is not valid UTF-8");
+    }
+    return at + size;
+  }
+
+  /** That of one with several bytes, by table 3-7 of the Unicode standard; 0 if it is invalid. */
+  static int sizeOfCharacter(byte[] line, int at) {
+int lead = line[at] & 0xff;
     int second = line[at + 1] & 0xff;
     int size = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
     boolean valid =
@@ -120,10 +128,24 @@ final class JsonString {
     for (int i = 2; i < size; i++) {
       valid &= (line[at + i] & 0xc0) == 0x80;
     }
-    if (!valid) {
-      throw BadLogException.malformed("a string is not valid UTF-8");
+    return valid ? size : 0;
+  }
+
+  /** Becomes the prefix, which must be another string, and then a number that is not negative. */
+  JsonString spell(JsonString prefix, long number) {
+    int digits = ByteWords.digitsOf(number);
+    from = 0;
+    length = 0;
+    reserve(prefix.length + digits);
+    bytes = copy;
+    ByteWords.copy(prefix.bytes, prefix.from, copy, 0, prefix.length);
+    length = prefix.length + digits;
+    long rest = number;
+    for (int at = length - 1; at >= prefix.length; at--) {
+      copy[at] = (byte) ('0' + rest % 10);
+      rest /= 10;
     }
-    return at + size;
+    return this;
   }
 
   String quoted() {

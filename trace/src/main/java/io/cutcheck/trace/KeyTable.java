@@ -7,7 +7,11 @@ import java.util.Arrays;
  * mostly share theirs.
  */
 final class KeyTable {
+  private static final JsonString NOTHING = JsonString.of("");
+
   final StringTable texts = new StringTable();
+
+  private final JsonString digits = new JsonString();
 
   /** By key, the patch that named it last. */
   private long[] lastPatch = new long[8];
@@ -35,6 +39,18 @@ final class KeyTable {
     return key >= 0 ? key : lookUp(text, integer);
   }
 
+  /** The number of the key that is this integer's text, or -1 if it has to be spelled. */
+  int cached(long integer) {
+    return integer >= 0 && integer < byInteger.length ? byInteger[(int) integer] - 1 : -1;
+  }
+
+  int numberOf(long integer) {
+    int small = integer >= 0 && integer < Integer.MAX_VALUE ? (int) integer : Integer.MAX_VALUE;
+    return lookUp(
+        integer < 0 ? JsonString.of(Long.toString(integer)) : digits.spell(NOTHING, integer),
+        small);
+  }
+
   private int lookUp(JsonString text, int integer) {
     int key = texts.intern(text);
     if (key == lastPatch.length) {
@@ -48,15 +64,15 @@ final class KeyTable {
     return key;
   }
 
-  /** Most patches have one key, and so need no look at its entry. */
-  void startPatch(int firstKey) {
-    firstOfPatch = firstKey;
-    patch++;
-  }
-
-  /** Notes a further key of the patch. False if the patch has named it already. */
-  boolean addToPatch(int key) {
-    boolean isNew = key != firstOfPatch && lastPatch[key] != patch;
+  /** Notes a key of a patch. False if the patch has named it already. */
+  boolean addToPatch(int key, boolean isFirst) {
+    if (isFirst) {
+      // Most patches have one key, and so need no look at its entry.
+      firstOfPatch = key;
+      patch++;
+      return true;
+    }
+boolean isNew = key != firstOfPatch && lastPatch[key] != patch;
     lastPatch[key] = patch;
     return isNew;
   }

@@ -97,9 +97,12 @@ final class LineBuffer {
     if (length > limits.lineBytes()
         && length - (bytes[length - 1] == '\r' ? 1 : 0) > limits.lineBytes()) {
       exhausted = true;
-      throw BadLogException.tooLarge(
-          "the line is too long", "on a line's bytes", limits.lineBytes());
+      throw tooLong(limits);
     }
+  }
+
+  static BadLogException tooLong(Limits limits) {
+    return BadLogException.tooLarge("the line is too long", "on a line's bytes", limits.lineBytes());
   }
 
   static void checkTotal(long totalBytes, Limits limits) {

@@ -1,6 +1,6 @@
 package io.cutcheck.trace;
 
-import java.util.Locale;
+
 
 /**
  * The grammar of a log's line, in every legal spelling. It adds what it reads to the partial trace,
@@ -119,9 +119,7 @@ final class LineParser {
   private void sequenceNumber() {
     long seq = json.integer("\"seq\"");
     if (seq != partial.number() && deferred == null) {
-      defer(
-          Problem.Code.SEQUENCE_GAP,
-          "\"seq\" is " + seq + ", but this is event " + partial.number() + " of its log");
+      defer(new BadLogException(Problem.Code.SEQUENCE_GAP, "\"seq\" is " + seq + ", but this is event " + partial.number() + " of its log"));
     }
     endValue(ShapeStep.SEQ);
   }
@@ -164,7 +162,7 @@ final class LineParser {
     JsonString name = json.string("\"to\"");
     int process = partial.processes.find(name);
     if (process == StringTable.ABSENT && deferred == null) {
-      defer(Problem.Code.UNKNOWN_PROCESS, "sends to " + name.quoted() + ", which has no log");
+      defer(BadLogException.unknownProcess(name));
     }
     if (endValue(ShapeStep.TO)) {
       partial.address(process);
@@ -220,10 +218,10 @@ final class LineParser {
       return;
     }
     map.firstObject = map.firstObject == null ? partial.line() : map.firstObject;
-    if (plain != null) {
-      conflict("the variable", map.values.name, "a map", a(plain.type), plain.firstValue);
-    }
-    if (!json.openObject("a map")) {
+    if (deferred == null) {
+ defer(TypeConflicts.ofPatch(plain));
+}
+if (!json.openObject("a map")) {
       endFixedText(ShapeStep.EMPTY_PATCH, map);
       return;
     }
@@ -250,53 +248,31 @@ final class LineParser {
     startValue();
     ValueType type = json.typeOfNext();
     if (map.values.type == null) {
-      map.values.type = type;
-      map.values.firstValue = partial.line();
-    } else if (map.values.type != type) {
-      conflict(
-          "a value of the map",
-          map.values.name,
-          a(type),
-          a(map.values.type),
-          map.values.firstValue);
+      map.values.declare(type, partial.line());
+    } else if (deferred == null) {
+      defer(TypeConflicts.ofPut(map, type));
     }
-    map.put(state(), key, value(type));
+map.put(state(), key, value(type));
     endValue(ShapeStep.valueOf(type), map.values, map);
   }
 
   private ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
-    ColumnBuilder column = columns.find(name);
-    if (column == null) {
-      column = partial.addColumn(columns, name, type);
+    ColumnBuilder column = partial.column(columns, name);
+    if (column.type == null) {
+      column.declare(type, partial.line());
     }
-    MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
+MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
     if (column.lastObject == objects || map != null && map.values.lastObject == objects) {
       throw BadLogException.repeatedKey(column.name);
     }
     column.lastObject = objects;
-    if (map != null && map.firstObject != null) {
-      conflict("the variable", column.name, a(type), "a map", map.firstObject);
-    } else if (column.type != type) {
-      String kind = columns == partial.fields ? "the field" : "the variable";
-      conflict(kind, column.name, a(type), a(column.type), column.firstValue);
+    if (deferred == null) {
+      defer(TypeConflicts.ofValue(column, columns == partial.fields, type, map));
     }
     return column;
   }
 
-  private void conflict(String kind, String name, String here, String there, SourceLine where) {
-    if (deferred == null) {
-      defer(
-          Problem.Code.TYPE_CONFLICT,
-          "%s %s is %s here, but %s at %s"
-              .formatted(kind, BadLogException.quote(name), here, there, where));
-    }
-  }
-
-  private static String a(ValueType type) {
-    return (type == ValueType.INTEGER ? "an " : "a ") + type.name().toLowerCase(Locale.ROOT);
-  }
-
-  private void startValue() {
+private void startValue() {
     json.peek();
     valueStart = json.position();
   }
@@ -320,8 +296,10 @@ final class LineParser {
     return --valuesToPass < 0;
   }
 
-  private void defer(Problem.Code code, String message) {
-    deferred = new BadLogException(code, message);
-    shapes.stop();
+  private void defer(BadLogException fault) {
+    if (fault != null) {
+      deferred = fault;
+      shapes.stop();
+    }
   }
 }

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  */
 final class LinkProblems {
   /** Where a message's id can be looked up, which is slow, and is put off until it is reported. */
-  record Id(IdPartitions ids, int number) {}
+  record Id(MessageIds ids, int number) {}
 
   private final LineNumbers lines;
   private final StringTable processes;
@@ -79,7 +79,7 @@ final class LinkProblems {
         (long) event << 32 | id.number,
         () -> {
           String verb = code == Code.DUPLICATE_SEND ? "sends " : "receives ";
-          String message = verb + BadLogException.quote(id.ids.textOf(id.number)) + why.get();
+          String message = verb + BadLogException.quote(id.ids.spelledOut().textOf(id.number)) + why.get();
           return new Problem(code, message, lines.of(event).file(), lines.of(event).line());
         });
     if (earliest.size() > Problem.MOST) {

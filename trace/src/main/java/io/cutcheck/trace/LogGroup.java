@@ -71,20 +71,21 @@ final class LogGroup {
    */
   void parse(RunFiles files, Manifest manifest, Limits limits, AtomicLong textBytes) {
     var reader = new LogReader(partial, new LineBuffer(limits, textBytes));
-    try (LogInput input = files.newInput()) {
+    var columns = new ColumnLogReader(partial, new BlockInput(limits, textBytes, partial.memory::borrow));
+ try (LogInput input = files.newInput()) {
       for (RunFiles.Log log : logs) {
         if (files.wantsDigest) {
           input.startHashing(log);
         } else {
           input.start(log);
         }
-        LogReader.Result result = reader.read(log, input);
+        LogReader.Result result = log.isColumns() ? columns.read(log, input) : reader.read(log, input);
         Problem problem =
             result.problem() == null && manifest != null
-                ? manifest.compare(log, result.events())
+                ? manifest.compare(log.process(), result)
                 : result.problem();
         if (problem == null) {
-          (result.hasEnd() ? withEnd : withoutEnd).add(log.file());
+          (result.hasEnd() ? withEnd : withoutEnd).add(result.file());
           if (files.wantsDigest) {
             hashes.add(input.hash());
           }

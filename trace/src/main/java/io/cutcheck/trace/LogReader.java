@@ -1,13 +1,14 @@
 package io.cutcheck.trace;
 
 /**
- * Reads logs into a partial trace, one after another, and keeps the rules about the order of lines.
+ * Reads JSON logs into a partial trace, one after another, and keeps the rules about the order of lines.
  */
 final class LogReader {
   /**
+   * @param file the name by which its user knows it
    * @param problem the log's first problem, or null; the rest means nothing if there is one
    */
-  record Result(Problem problem, int events, boolean hasEnd) {}
+  record Result(String file, Problem problem, int events, boolean hasEnd) {}
 
   /** The first so many lines that the fast parser can't read are all shown to the learner. */
   private static final int LINES_ALWAYS_LEARNT = 8192;
@@ -42,16 +43,15 @@ final class LogReader {
       }
       partial.endProcess();
     } catch (BadLogException fault) {
-      return new Result(fault.at(log.file(), partial.line().line()), 0, false);
+      return new Result(log.file(), fault.at(log.file(), partial.line().line()), 0, false);
     }
     int events = partial.number() - 1;
     if (endLine > 0 && parser.declaredEvents() != events) {
       String message =
           "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
-      return new Result(
-          new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
+      return new Result(log.file(), new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
     }
-    return new Result(null, events, endLine > 0);
+    return new Result(log.file(), null, events, endLine > 0);
   }
 
   private void readChunk(byte[] bytes, int end) {

@@ -135,8 +135,9 @@ record Manifest(
   }
 
   /** Null if the manifest agrees. */
-  Problem compare(RunFiles.Log log, int count) {
-    long declared = events.get(log.process());
+  Problem compare(String process, LogReader.Result log) {
+ long declared = events.get(process);
+ int count = log.events();
     return declared == count
         ? null
         : truncated(

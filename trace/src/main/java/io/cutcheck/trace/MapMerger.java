@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,32 +17,31 @@ final class MapMerger {
   private final int[][] keyNumbers;
 
   // By the run's number for a key.
-  private final int[] codes;
+  private final StringTable keyTexts;
   private final long[] integers;
   private final BitSet notIntegers = new BitSet();
 
   /** Arrays of zeros, one for each key. A run may have many small maps, so they are used again. */
   private final Queue<int[]> spareTables = new ConcurrentLinkedQueue<>();
 
-  /** Adds the keys' texts to the run's strings. */
+  
   MapMerger(List<PartialTrace> parts, Strings strings) {
     this.parts = parts;
     this.strings = strings;
     KeyTable all = parts.getFirst().keys;
     keyNumbers =
         parts.stream().map(part -> part.keys.texts.map(all::numberOf)).toArray(int[][]::new);
-    codes = all.texts.map(strings.table::intern);
-    integers = new long[codes.length];
-    for (int key = 0; key < codes.length; key++) {
+    keyTexts = all.texts;
+ integers = new long[keyTexts.size()]; for (int key = 0; key < integers.length; key++) {
       OptionalLong integer = all.texts.integer(key);
       integers[key] = integer.orElse(0);
       notIntegers.set(key, integer.isEmpty());
     }
   }
 
-  /** The values have been merged as if they were a variable's. */
+  /** The values have been merged as if they were a variable's. The keys get their codes later. */
   MapVariable merge(List<MapBuilder> pieces, Variable values) {
-    int[] keyOf = spareTables.poll() instanceof int[] spare ? spare : new int[codes.length];
+    int[] keyOf = spareTables.poll() instanceof int[] spare ? spare : new int[integers.length];
     int[] changedKeys = new int[values.size()];
     var keys = new IntArrayList();
     var owners = new BitSet();
@@ -70,7 +70,7 @@ final class MapMerger {
     var texts = new BitSet();
     for (int key = 0; key < keyCodes.length; key++) {
       int number = keys.getInt(key);
-      keyCodes[key] = codes[number];
+      keyCodes[key] = number;
       keyIntegers[key] = integers[number];
       if (notIntegers.get(number)) {
         texts.set(key);
@@ -80,5 +80,21 @@ final class MapMerger {
     spareTables.add(keyOf);
     var mapKeys = new MapVariable.Keys(keyCodes, keyIntegers, texts);
     return new MapVariable(values, changedKeys, mapKeys, strings, owners);
+  }
+
+/** Adds the keys' texts to the run's strings, map by map, and gives the maps their codes. */
+  void codeKeys(Collection<MapVariable> maps) {
+    int[] codes = new int[integers.length];
+    var text = new JsonString();
+    for (MapVariable map : maps) {
+      long[] keys = map.keyCodes();
+      for (int key = 0; key < keys.length; key++) {
+        int number = (int) keys[key];
+        if (codes[number] == 0) {
+          codes[number] = strings.table.intern(keyTexts.view(number, text));
+        }
+        keys[key] = codes[number];
+      }
+    }
   }
 }

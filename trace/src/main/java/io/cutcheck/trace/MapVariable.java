@@ -77,6 +77,11 @@ public final class MapVariable {
     return keys.codes[key];
   }
 
+  /** For {@link MapMerger}, which fills them in before anyone reads. */
+  long[] keyCodes() {
+    return keys.codes;
+  }
+
   /** The integer that the key spells, or 0 if it spells none. */
   public long keyInteger(int key) {
     return keys.integers[key];

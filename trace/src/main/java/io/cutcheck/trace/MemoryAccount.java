@@ -38,6 +38,13 @@ final class MemoryAccount {
     }
   }
 
+  /** Requires room for a buffer that is not kept. */
+  void borrow(long bytes) {
+    spend(bytes);
+    spent -= bytes;
+    pool.addAndGet(bytes);
+  }
+
   long spent() {
     return spent;
   }

@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.util.Collections;
 import io.cutcheck.trace.PartialTrace.Deliveries;
 import io.cutcheck.trace.SlabAllocator.Block;
 import java.util.ArrayList;
@@ -51,20 +52,16 @@ final class MessageLinker {
 
   Messages link(ParallelTasks tasks) throws RejectedRun {
     var layingOut = new ArrayList<Runnable>();
-    var joining = new ArrayList<Runnable>();
+    
     var checking = new ArrayList<Runnable>();
     for (int index = 0; index < parts.size(); index++) {
       int part = index;
       layingOut.add(() -> layOutSends(part));
       checking.add(() -> checkDeliveries(part));
     }
-    var nextPartition = new AtomicInteger();
-    for (int thread = 0; thread < tasks.threads(); thread++) {
-      joining.add(() -> join(nextPartition));
-    }
     tasks.run(layingOut);
-    tasks.run(joining);
-    tasks.run(checking);
+    join(tasks);
+tasks.run(checking);
     problems.throwIfAny();
     return new Messages(
         firstSent,
@@ -101,21 +98,44 @@ final class MessageLinker {
     PrefixSums.accumulate(counts, first, first + parts.get(part).event(), before);
   }
 
-  private void join(AtomicInteger nextPartition) {
+  private void join(ParallelTasks tasks) {
+    CounterJoin byCounter = CounterJoin.of(parts, firstMessage);
+    var byPart = new ArrayList<Runnable>();
+    for (int index = 0; index < parts.size(); index++) {
+      int number = index;
+      PartialTrace part = parts.get(index);
+      byPart.add(
+          () -> {
+            if (byCounter == null) {
+              part.ids().forEach(MessageIds::spelledOut);
+            } else {
+              byCounter.probe(number, part.receipts.ids(), receipts, firstSlot[number]);
+              byCounter.probe(number, part.redeliveries.ids(), redelivered, firstRedelivery[number]);
+            }
+          });
+    }
+    tasks.run(byPart);
+    if (byCounter == null) {
+      var nextPartition = new AtomicInteger();
+      tasks.run(Collections.nCopies(tasks.threads(), () -> joinByHash(nextPartition)));
+    }
+  }
+
+  private void joinByHash(AtomicInteger nextPartition) {
     var join = new IdHashJoin();
     for (int partition; (partition = nextPartition.getAndIncrement()) < IdPartitions.PARTITIONS; ) {
       join.clear();
       for (int part = 0; part < parts.size(); part++) {
-        for (Block block : parts.get(part).sentIds.partition(partition)) {
+        for (Block block : parts.get(part).sentIds.spelledOut().partition(partition)) {
           join.addSends(block, firstMessage[part]);
         }
       }
       join.index(this::sentTwice);
       for (int part = 0; part < parts.size(); part++) {
-        for (Block block : parts.get(part).receipts.ids().partition(partition)) {
+        for (Block block : parts.get(part).receipts.ids().spelledOut().partition(partition)) {
           join.probe(block, receipts, firstSlot[part]);
         }
-        for (Block block : parts.get(part).redeliveries.ids().partition(partition)) {
+        for (Block block : parts.get(part).redeliveries.ids().spelledOut().partition(partition)) {
           join.probe(block, redelivered, firstRedelivery[part]);
         }
       }

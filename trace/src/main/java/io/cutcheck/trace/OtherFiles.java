@@ -108,7 +108,7 @@ public final class OtherFiles {
     // A link to a log is no other file, and many links to one file cost one reading.
     var known = new HashMap<Archive.Content, Optional<String>>();
     for (Archive.Entry entry : run.entries()) {
-      if (Compression.of(entry.name()) != null) {
+      if (LogName.isLog(entry.name())) {
         known.put(entry.content(), Optional.empty());
       }
     }

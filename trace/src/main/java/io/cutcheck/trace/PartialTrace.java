@@ -17,10 +17,12 @@ final class PartialTrace {
   /** The number in the whole run of this part's first process. */
   final int firstProcess;
 
-  // The same for its first event and message, and for each string. The assembler sets them.
+  // The same for its first event and message. The assembler sets them.
   int firstEvent;
   int firstMessage;
-  int[] stringCodes;
+
+  /** By process, the name by which its user knows its log. */
+  final String[] files;
 
   final int[] eventsByProcess;
   final NameTable<ColumnBuilder> variables = new NameTable<>();
@@ -37,14 +39,15 @@ final class PartialTrace {
   /** For each message, its send event and its destination. */
   final ColumnBuilder routes = new ColumnBuilder(this, "to", ValueType.INTEGER);
 
-  final IdPartitions sentIds = new IdPartitions(allocator);
+  final StringTable prefixes = new StringTable();
+  final MessageIds sentIds = new MessageIds(this);
   final Deliveries receipts = new Deliveries(this);
   final Deliveries redeliveries = new Deliveries(this);
 
   /** The ids in {@code recv}, or those in {@code recv_again}, and the event of each. */
-  record Deliveries(IdPartitions ids, ColumnBuilder events) {
+  record Deliveries(MessageIds ids, ColumnBuilder events) {
     Deliveries(PartialTrace part) {
-      this(new IdPartitions(part.allocator), new ColumnBuilder(part, "recv", ValueType.INTEGER));
+      this(new MessageIds(part), new ColumnBuilder(part, "recv", ValueType.INTEGER));
     }
   }
 
@@ -53,7 +56,7 @@ final class PartialTrace {
   private int eventCount;
   private int initialState;
   private int number;
-  private String file;
+  
   private long skippedLines;
 
   PartialTrace(
@@ -65,16 +68,21 @@ final class PartialTrace {
     this.processes = processes;
     this.firstProcess = firstProcess;
     this.eventsByProcess = new int[processCount];
-    this.eventLimit = eventLimit;
+    this.files = new String[processCount];
+ this.eventLimit = eventLimit;
     this.memory = memory;
   }
 
   void startProcess(String logFile) {
     process++;
-    file = logFile;
+    nameFile(logFile);
     initialState = eventCount + process;
     number = 1;
     skippedLines = 0;
+  }
+
+  void nameFile(String logFile) {
+    files[process] = logFile;
   }
 
   void endProcess() {
@@ -98,11 +106,11 @@ final class PartialTrace {
 
   /** The line that is being read. */
   SourceLine line() {
-    return new SourceLine(file, number + skippedLines);
+    return new SourceLine(files[process], number + skippedLines);
   }
 
   /** Passes lines that are no events. */
-  void skipLines(int count) {
+  void skipLines(long count) {
     skippedLines += count;
     otherLines.add(state(number - 1), skippedLines);
   }
@@ -111,16 +119,36 @@ final class PartialTrace {
     if (eventCount == eventLimit) {
       throw BadLogException.tooLarge("too many events", "on a run's events", eventLimit);
     }
-    memory.spend(MemoryAccount.EVENT);
-    eventCount++;
-    eventsByProcess[process] = number++;
+    pass(1);
   }
 
-  ColumnBuilder addColumn(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
+  void endEvents(int count) {
+    int admitted = Math.min(count, eventLimit - eventCount);
+    pass(admitted);
+    if (admitted < count) {
+      endEvent();
+    }
+  }
+
+  private void pass(int events) {
+    memory.spend((long) MemoryAccount.EVENT * events);
+    eventCount += events;
+    number += events;
+    eventsByProcess[process] = number - 1;
+  }
+
+  List<MessageIds> ids() {
+    return List.of(sentIds, receipts.ids, redeliveries.ids);
+  }
+
+  /** The variable or field of this name, which is added, with no type yet, if the name is new. */
+  ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name) {
+    ColumnBuilder column = columns.find(name);
+    if (column != null) {
+      return column;
+    }
     payForName(name, columns == fields ? 0 : processes.size());
-    var column = new ColumnBuilder(this, name.toString(), type);
-    column.firstValue = line();
-    return columns.add(name, column);
+    return columns.add(name, new ColumnBuilder(this, name.toString(), null));
   }
 
   /** The map of this name, which is added if the name is new. */
@@ -147,6 +175,32 @@ final class PartialTrace {
     }
   }
 
+  /** As {@link #assign} for each entry, whose position is its owner plus the offset. */
+  void assignAll(ColumnBuilder column, BlockColumn entries, int offset, boolean isField) {
+    int count = entries.size;
+    if (!isField) {
+      long first = entries.values[0];
+      count = keepChanges(entries, column.endsWith(first, initialState) ? first : ~first);
+    }
+    memory.spend((long) MemoryAccount.VALUE * count);
+    column.addAll(entries.owners, offset, entries.values, count);
+  }
+
+  private static int keepChanges(BlockColumn entries, long valueBefore) {
+    int[] owners = entries.owners;
+    long[] values = entries.values;
+    long before = valueBefore;
+    int kept = 0;
+    for (int i = 0; i < entries.size; i++) {
+      long change = values[i] ^ before;
+      before = values[i];
+      owners[kept] = owners[i];
+      values[kept] = before;
+      kept += (int) ((change | -change) >>> 63);
+    }
+    return kept;
+  }
+
   /** The message that is being read. It is counted at its {@code to}, which may be any key. */
   int message(boolean addressed) {
     return addressed ? routes.size() - 1 : routes.size();
@@ -162,7 +216,7 @@ final class PartialTrace {
       labels.add(eventCount, codeOf(text));
       return;
     }
-    memory.spend(MemoryAccount.MESSAGE_END + text.length);
+    
     if (role == ShapeStep.ID) {
       sentIds.add(text);
     } else {
@@ -181,16 +235,28 @@ final class PartialTrace {
     return strings.intern(text);
   }
 
-  /** The key's number in {@link #keys}, or -1 if it is not its patch's first and is repeated. */
+
+/** The key's number in {@link #keys}, or -1 if it is not its patch's first and is repeated. */
   int keyOf(JsonString text, boolean isFirst) {
+    int key = keyOf(text);
+    return keys.addToPatch(key, isFirst) ? key : -1;
+  }
+
+  int keyOf(JsonString text) {
     int known = keys.texts.size();
-    int key = keys.numberOf(text);
-    if (key == known) {
-      memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * text.length);
+    return paidFor(keys.numberOf(text), known);
+  }
+
+  int keyOf(long integer) {
+    int key = keys.cached(integer);
+    int known = keys.texts.size();
+    return key >= 0 ? key : paidFor(keys.numberOf(integer), known);
+  }
+
+  private int paidFor(int key, int keysBefore) {
+    if (key == keysBefore) {
+      memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * keys.texts.length(key));
     }
-    if (isFirst) {
-      keys.startPatch(key);
-    }
-    return isFirst || keys.addToPatch(key) ? key : -1;
+    return key;
   }
 }

@@ -13,12 +13,22 @@ import java.util.TreeMap;
  */
 final class RunFiles implements Closeable {
   record Log(String process, Archive.Entry entry, Compression compression) {
+    /** The entry must have a log's name. */
+    static Log of(Archive.Entry entry) {
+      LogName name = LogName.of(entry.name());
+      return new Log(name.process(), entry, name.compression());
+    }
+
+    boolean isColumns() {
+      return LogName.isColumnLog(file());
+    }
+
     String file() {
       return entry.name();
     }
   }
 
-  private final Archive archive;
+  private Archive archive;
   private final Runnable progressHook;
   final Runnable heapCheck;
   final boolean wantsDigest;
@@ -66,6 +76,9 @@ final class RunFiles implements Closeable {
   }
 
   private void sort() throws IOException, RejectedRun {
+    if (standing == RunSource.Standing.STORED) {
+      archive = OlderRuns.asAccepted(archive, limits);
+    }
     List<Archive.Entry> entries = new ArrayList<>();
     for (Archive.Entry entry : archive.entries()) {
       if (!AppleDouble.is(entry)) {
@@ -75,18 +88,17 @@ final class RunFiles implements Closeable {
     home = archive.home();
     for (Archive.Entry entry : entries) {
       String shown = shown(entry.path());
-      Compression compression = Compression.of(entry.name());
+      boolean isLog = LogName.isLog(entry.name());
       boolean atHome = entry.folder().equals(home);
       if (standing != RunSource.Standing.STORED && entry.name().endsWith(Archive.LACKS_AN_EVENT)) {
         malformed(shown, "its log lacks an event, since a call to log one has failed");
-      } else if (compression == null && !(atHome && entry.name().equals(Manifest.FILE))) {
+      } else if (!isLog && !(atHome && entry.name().equals(Manifest.FILE))) {
         ignored.add(entry);
       } else if (!atHome) {
         malformed(shown, "a log must lie with the others, at the top or in a tar's one top folder");
       } else if (entry.content() == null) {
         malformed(shown, "is a link or a special file, not a regular file");
-      } else if (compression != null) {
-        add(new Log(compression.processOf(shown), entry, compression));
+      } else if (isLog) { add(Log.of(entry));
       } else if (manifest != null) {
         malformed(shown, "there are two manifests");
       } else {
@@ -94,8 +106,9 @@ final class RunFiles implements Closeable {
       }
     }
     RejectedRun.throwIfAny(problems);
+    ignored.removeIf(this::isTapeOfALog);
     if (logs.isEmpty()) {
-      String message = "no logs: no file is named <process>.jsonl, .jsonl.zst or .jsonl.gz";
+      String message = "no logs: no file is named <process>" + LogName.ENDINGS;
       throw new RejectedRun(Problem.Code.EMPTY_RUN, message, null);
     }
     if (logs.size() > limits.processes()) {
@@ -103,6 +116,15 @@ final class RunFiles implements Closeable {
           BadLogException.tooLarge(logs.size() + " logs", "on processes", limits.processes());
       throw new RejectedRun(List.of(fault.at(null, 0)));
     }
+  }
+
+  /** In a tar a tape is passed over, since its log says by itself that it is open. */
+  private boolean isTapeOfALog(Archive.Entry entry) {
+    if (!Tapes.isTape(entry.path())) {
+      return false;
+    }
+    Log log = logs.get(LogName.of(Tapes.logOf(entry.name())).process());
+    return log != null && log.entry.path().equals(Tapes.logOf(entry.path()));
   }
 
   /** Applies the rule of {@link OtherFiles}, for which it may have to read large files. */
@@ -181,7 +203,7 @@ final class RunFiles implements Closeable {
             ? "a manifest lies beside the logs"
             : (file.toLowerCase(Locale.ROOT) + ".").contains(Manifest.FILE + ".")
                 ? "a manifest's name is manifest.json, in lower case"
-                : "a log's name ends in .jsonl, .jsonl.zst or .jsonl.gz";
+                : "a log's name ends in " + LogName.ENDINGS;
     return "the file " + BadLogException.quote(file) + " is ignored: " + why;
   }
 

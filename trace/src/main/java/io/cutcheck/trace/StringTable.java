@@ -49,13 +49,41 @@ final class StringTable {
   int[] map(ToIntFunction<JsonString> function) {
     int[] results = new int[size];
     var text = new JsonString();
-    text.bytes = texts;
     for (int number = 0; number < results.length; number++) {
-      text.from = starts[number];
-      text.length = starts[number + 1] - text.from;
-      results[number] = function.applyAsInt(text);
+      results[number] = function.applyAsInt(view(number, text));
     }
     return results;
+  }
+
+  /** Points the given string at a text, and returns it. */
+  JsonString view(int number, JsonString text) {
+    text.bytes = texts;
+    text.from = starts[number];
+    text.length = starts[number + 1] - text.from;
+    return text;
+  }
+
+  /** Gives each text the number that stands at its present one. No text is hashed again. */
+  void renumber(int[] numbers) {
+    int[] newStarts = new int[starts.length];
+    long[] newHeads = new long[heads.length];
+    for (int old = 0; old < size; old++) {
+      newStarts[numbers[old] + 1] = starts[old + 1] - starts[old];
+      newHeads[2 * numbers[old]] = heads[2 * old];
+      newHeads[2 * numbers[old] + 1] = heads[2 * old + 1];
+    }
+    heads = newHeads;
+    PrefixSums.accumulate(newStarts, 0, size + 1, 0);
+    byte[] newTexts = new byte[starts[size] + 2 * ByteWords.SLACK];
+    for (int old = 0; old < size; old++) {
+      int length = starts[old + 1] - starts[old];
+      System.arraycopy(texts, starts[old], newTexts, newStarts[numbers[old]], length);
+    }
+    texts = newTexts;
+    starts = newStarts;
+    for (int slot = 0; slot < slots.length; slot++) {
+      slots[slot] = slots[slot] == 0 ? 0 : numbers[slots[slot] - 1] + 1;
+    }
   }
 
   int find(JsonString text) {
@@ -94,6 +122,10 @@ final class StringTable {
     heads[2 * size + 1] = secondWord(bytes, from, length);
     place(size);
     return size++;
+  }
+
+  int length(int number) {
+    return starts[number + 1] - starts[number];
   }
 
   String get(int number) {

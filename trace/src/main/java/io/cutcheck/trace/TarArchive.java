@@ -201,7 +201,7 @@ final class TarArchive {
       entry = new Entry(path, 1, () -> new ByteArrayInputStream(new byte[1]));
     }
     contentBytes += entry.size();
-    if (Compression.of(entry.name()) instanceof Compression kind && kind != Compression.NONE) {
+    if (LogName.of(entry.name()) instanceof LogName log && log.compression() != Compression.NONE) {
       packingBytes += entry.size();
     }
     entries.add(entry);
@@ -225,7 +225,7 @@ final class TarArchive {
   private void addFoldersLikeLogs() {
     Set<String> homes = new HashSet<>();
     entries.stream()
-        .filter(entry -> Compression.of(entry.name()) != null)
+        .filter(entry -> LogName.isLog(entry.name()))
         .forEach(log -> homes.add(log.folder()));
     for (String folder : foldersLikeLogs) {
       String mark = folder + Archive.LIKE_A_LOG;

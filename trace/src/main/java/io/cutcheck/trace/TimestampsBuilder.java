@@ -30,7 +30,22 @@ final class TimestampsBuilder {
     if (fraction != 0) {
       part.memory.spend(MemoryAccount.VALUE);
       fractions.add(event, fraction);
-      fractional = fractional < 0 ? event : fractional;
+      noteFractional(event);
+    }
+  }
+
+  /** A block's two kinds of {@code ts} come one after the other, so this may be no later event. */
+  private void noteFractional(int event) {
+    fractional = fractional < 0 ? event : Math.min(event, fractional);
+  }
+
+  void addAll(BlockColumn column, int eventOffset) {
+    if (!column.hasFractions) {
+      floors.addAll(column.owners, eventOffset, column.values, column.size);
+      return;
+    }
+    for (int i = 0; i < column.size; i++) {
+      add(eventOffset + column.owners[i], column.values[i], column.numbers[i]);
     }
   }
 
@@ -43,16 +58,18 @@ final class TimestampsBuilder {
       incomparable = event;
     }
     beyond64Bits = number.isBeyond64Bits() && beyond64Bits < 0 ? event : beyond64Bits;
-    fractional = number.isFractional() && fractional < 0 ? event : fractional;
+    if (number.isFractional()) {
+ noteFractional(event);
+}
   }
 
   /** The timestamps of the whole run. */
   static Timestamps merge(List<TimestampsBuilder> pieces, Events events) {
     long[] own = new long[events.count() / Long.SIZE + 1];
     PackedLongs floors =
-        new ColumnMerger(pieces.stream().map(it -> it.floors).toList(), events, 0).byEvent(own);
+        new ColumnMerger(pieces.stream().map(it -> it.floors).toList(), events, null).byEvent(own);
     PackedLongs fractions =
-        new ColumnMerger(pieces.stream().map(it -> it.fractions).toList(), events, 0).byEvent(null);
+        new ColumnMerger(pieces.stream().map(it -> it.fractions).toList(), events, null).byEvent(null);
     var oversized = new HashMap<Integer, BigDecimal>();
     for (TimestampsBuilder piece : pieces) {
       piece.oversized.forEach((event, ts) -> oversized.put(piece.part.firstEvent + event, ts));

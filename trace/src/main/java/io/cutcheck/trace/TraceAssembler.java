@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import java.util.function.BiFunction;
+import java.util.Arrays;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,9 +22,10 @@ final class TraceAssembler {
   private final List<RunFiles.Log> logs;
   private final Events events;
   private final Strings strings;
-  private final int valueCount;
+  private final StringNumbering numbering;
   private final Runnable heapCheck;
   private final List<Runnable> work = new ArrayList<>();
+ private final List<Runnable> workOnStrings = new ArrayList<>();
   private Labels labels;
   private Timestamps timestamps;
 
@@ -34,7 +37,7 @@ final class TraceAssembler {
     int[] firstEvent = new int[logs.size() + 1];
     int messages = 0;
     for (PartialTrace part : parts) {
-      part.stringCodes = part.strings.map(strings.table::intern);
+      
       part.firstEvent = firstEvent[part.firstProcess];
       part.firstMessage = messages;
       messages += part.routes.size();
@@ -44,7 +47,7 @@ final class TraceAssembler {
         process++;
       }
     }
-    valueCount = strings.size();
+    numbering = new StringNumbering(parts);
     events = new Events(firstEvent);
   }
 
@@ -58,7 +61,7 @@ final class TraceAssembler {
     List<String> processNames = logs.stream().map(RunFiles.Log::process).toList();
     var lineNumbers =
         new LineNumbers(
-            logs.stream().map(RunFiles.Log::file).toList(),
+            parts.stream().flatMap(part -> Arrays.stream(part.files)).toList(),
             events,
             merger(ofEachPart(part -> part.otherLines)).toVariable());
     Messages messages = new MessageLinker(parts, events, lineNumbers).link(tasks);
@@ -67,19 +70,22 @@ final class TraceAssembler {
     // The sort can't be divided, so it starts first, and the columns are merged meanwhile.
     var sort = new TopologicalSort(events, messages);
     work.add(sort::run);
+ work.add(() -> workOnStrings.forEach(Runnable::run));
     work.add(() -> timestamps = TimestampsBuilder.merge(ofEachPart(it -> it.timestamps), events));
-    work.add(() -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
+    workOnStrings.add(() -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
     var mapPieces = piecesByName(parts, part -> part.maps);
     var mapNames = Set.copyOf(mapPieces.keySet());
     mapPieces.values().removeIf(pieces -> valuesOf(pieces).isEmpty());
-    var maps = later(mapPieces, it -> mapMerger.merge(it, merger(valuesOf(it)).toVariable()));
+    var maps =
+        later(mapPieces, TraceAssembler::valuesOf, (it, values) -> mapMerger.merge(it, values.toVariable()));
     var fields =
-        later(piecesByName(parts, part -> part.fields), it -> merger(it).toField(messages.count()));
+        later(piecesByName(parts, part -> part.fields), it -> it, (_, values) -> values.toField(messages.count()));
     var variables =
-        later(piecesByName(parts, part -> part.variables), it -> merger(it).toVariable());
+        later(piecesByName(parts, part -> part.variables), it -> it, (_, values) -> values.toVariable());
     tasks.run(work);
-
-    var variablesByName = new TreeMap<>(variables);
+    numbering.finish();
+    mapMerger.codeKeys(maps.values());
+var variablesByName = new TreeMap<>(variables);
     var allWarnings = new ArrayList<>(warnings);
     allWarnings.addAll(StoredDoubts.of(variablesByName, strings, logs.size()));
     return new Trace(
@@ -120,16 +126,22 @@ final class TraceAssembler {
   }
 
   /** Adds a task for each name. The result fills as they run. */
-  private <P, T> SortedMap<String, T> later(Map<String, P> pieces, Function<P, T> merge) {
+  private <P, T> SortedMap<String, T> later(
+      SortedMap<String, P> pieces,
+      Function<P, List<ColumnBuilder>> valuesOf,
+      BiFunction<P, ColumnMerger, T> merge) {
     SortedMap<String, T> merged = Collections.synchronizedSortedMap(new TreeMap<>());
     pieces.forEach(
-        (name, ofName) ->
-            work.add(
-                () -> {
-                  heapCheck.run();
-                  merged.put(name, merge.apply(ofName));
-                }));
-    return merged;
+        (name, ofName) -> {
+          List<ColumnBuilder> values = valuesOf.apply(ofName);
+          (values.getFirst().type == ValueType.STRING ? workOnStrings : work)
+              .add(
+                  () -> {
+                    heapCheck.run();
+                    merged.put(name, merge.apply(ofName, merger(values)));
+                  });
+        });
+return merged;
   }
 
   private <T> List<T> ofEachPart(Function<PartialTrace, T> piece) {
@@ -137,6 +149,6 @@ final class TraceAssembler {
   }
 
   private ColumnMerger merger(List<ColumnBuilder> pieces) {
-    return new ColumnMerger(pieces, events, valueCount);
+    return new ColumnMerger(pieces, events, numbering);
   }
 }

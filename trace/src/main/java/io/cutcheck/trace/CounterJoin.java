@@ -1,0 +1,116 @@
+package io.cutcheck.trace;
+
+import static io.cutcheck.trace.MessageIds.COUNTER_BITS;
+import static io.cutcheck.trace.MessageIds.COUNTER_MASK;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds the message that an id stands for by position: each prefix has a range of one table, with a
+ * slot for each counter from its least to its greatest. An id can be split in only one way, so two
+ * are the same text if and only if they have the same slot.
+ */
+final class CounterJoin {
+  private static final int MOST_SLOTS_A_MESSAGE = 4;
+  private static final int FREE_SLOTS = 1 << 12;
+  private static final int MOST_SLOTS = 1 << 30;
+
+  /** By part, the run's number for each of the part's prefixes. */
+  private final int[][] prefixes;
+
+  // By prefix.
+  private final long[] least;
+  private final long[] greatest;
+  private final int[] firstSlot;
+
+  /** A slot holds its message plus one. */
+  private int[] slots;
+
+  private boolean sentTwice;
+
+  private CounterJoin(List<PartialTrace> parts) {
+    var all = new StringTable();
+    prefixes = parts.stream().map(part -> part.prefixes.map(all::intern)).toArray(int[][]::new);
+    least = new long[all.size()];
+    greatest = new long[all.size()];
+    firstSlot = new int[all.size()];
+    Arrays.fill(least, COUNTER_MASK + 1);
+    Arrays.fill(greatest, -1);
+  }
+
+  /** Null unless all ids are counters, those of each prefix are dense, and none is sent twice. */
+  static CounterJoin of(List<PartialTrace> parts, int[] firstMessage) {
+    if (!parts.stream().flatMap(part -> part.ids().stream()).allMatch(MessageIds::areCounters)) {
+      return null;
+    }
+    var join = new CounterJoin(parts);
+    for (int part = 0; part < parts.size(); part++) {
+      int[] numbers = join.prefixes[part];
+      parts.get(part).sentIds.read((_, ids, count) -> join.measure(numbers, ids, count));
+    }
+    if (!join.layOut(firstMessage[parts.size()])) {
+      return null;
+    }
+    for (int part = 0; part < parts.size(); part++) {
+      int[] numbers = join.prefixes[part];
+      int first = firstMessage[part];
+      parts.get(part).sentIds.read((at, ids, count) -> join.index(numbers, first + at, ids, count));
+    }
+    return join.sentTwice ? null : join;
+  }
+
+  private void measure(int[] numbers, long[] ids, int count) {
+    for (int i = 0; i < count; i++) {
+      int prefix = numbers[(int) (ids[i] >>> COUNTER_BITS)];
+      long counter = ids[i] & COUNTER_MASK;
+      if (counter < least[prefix]) {
+        least[prefix] = counter;
+      }
+      if (counter > greatest[prefix]) {
+        greatest[prefix] = counter;
+      }
+    }
+  }
+
+  private boolean layOut(int messages) {
+    long most = Math.min((long) MOST_SLOTS_A_MESSAGE * messages + FREE_SLOTS, MOST_SLOTS);
+    long size = 0;
+    for (int prefix = 0; prefix < least.length; prefix++) {
+      firstSlot[prefix] = (int) size;
+      size += Math.max(0, greatest[prefix] - least[prefix] + 1);
+      if (size > most) {
+        return false;
+      }
+    }
+    slots = new int[(int) size];
+    return true;
+  }
+
+  private void index(int[] numbers, int firstMessage, long[] ids, int count) {
+    int earlier = 0;
+    for (int i = 0; i < count; i++) {
+      int prefix = numbers[(int) (ids[i] >>> COUNTER_BITS)];
+      int slot = firstSlot[prefix] + (int) ((ids[i] & COUNTER_MASK) - least[prefix]);
+      earlier |= slots[slot];
+      slots[slot] = firstMessage + i + 1;
+    }
+    sentTwice |= earlier != 0;
+  }
+
+  /** Writes each id's message, or {@link IdHashJoin#UNMATCHED}, at its number plus the offset. */
+  void probe(int part, MessageIds received, int[] messages, int offset) {
+    int[] numbers = prefixes[part];
+    received.read(
+        (first, ids, count) -> {
+          for (int i = 0; i < count; i++) {
+            int prefix = numbers[(int) (ids[i] >>> COUNTER_BITS)];
+            long counter = ids[i] & COUNTER_MASK;
+            messages[offset + first + i] =
+                (counter - least[prefix] | greatest[prefix] - counter) < 0
+                    ? IdHashJoin.UNMATCHED
+                    : slots[firstSlot[prefix] + (int) (counter - least[prefix])] - 1;
+          }
+        });
+  }
+}

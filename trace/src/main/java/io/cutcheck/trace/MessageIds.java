@@ -1,0 +1,106 @@
+package io.cutcheck.trace;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ids of a partial trace's sends, or those of its receipts, numbered in the order in which they
+ * are added. As long as each is one of a few prefixes and a small counter, it is kept as one word,
+ * for {@link CounterJoin}. After the first that is not, all are spelled out for {@link IdHashJoin}.
+ */
+final class MessageIds {
+  static final int COUNTER_BITS = 40;
+  static final long COUNTER_MASK = (1L << COUNTER_BITS) - 1;
+
+  /** With more, their table would not stay in the cache, and hashing whole ids is quicker. */
+  private static final int MOST_PREFIXES = 1 << 16;
+
+  private static final int LARGEST_CHUNK = 1 << 13;
+
+  /** Takes some words, each a prefix's number above a counter. */
+  interface WordReader {
+    /** The number is that of the first word's id. */
+    void read(int number, long[] words, int count);
+  }
+
+  private final PartialTrace part;
+  private final JsonString spelling = new JsonString();
+  private final List<long[]> fullChunks = new ArrayList<>();
+  private long[] chunk = {};
+  private int used;
+  private int size;
+
+  /** Null until they are spelled out. */
+  private IdPartitions spelled;
+
+  MessageIds(PartialTrace part) {
+    this.part = part;
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean areCounters() {
+    return spelled == null;
+  }
+
+  void add(JsonString id) {
+    part.memory.spend(MemoryAccount.MESSAGE_END + id.length);
+    spelledOut().add(id);
+    size++;
+  }
+
+  /** A prefix's number in the partial trace, or -1 if it is not worth one. */
+  int numberOf(JsonString prefix) {
+    return areCounters() && part.prefixes.size() < MOST_PREFIXES
+        ? part.prefixes.intern(prefix)
+        : part.prefixes.find(prefix);
+  }
+
+  /** Adds the id that is the prefix, which has this {@link #numberOf number}, and the counter. */
+  void add(JsonString prefix, int number, long counter) {
+    if (spelled != null || number < 0 || counter > COUNTER_MASK) {
+      add(spelling.spell(prefix, counter));
+      return;
+    }
+    part.memory.spend(MemoryAccount.MESSAGE_END + prefix.length + ByteWords.digitsOf(counter));
+    if (used == chunk.length) {
+      fullChunks.add(chunk);
+      chunk = new long[Math.clamp(size, 8, LARGEST_CHUNK)];
+      used = 0;
+    }
+    chunk[used++] = (long) number << COUNTER_BITS | counter;
+    size++;
+  }
+
+  /** Only while they {@link #areCounters}. */
+  void read(WordReader reader) {
+    int number = 0;
+    for (long[] full : fullChunks) {
+      reader.read(number, full, full.length);
+      number += full.length;
+    }
+    reader.read(number, chunk, used);
+  }
+
+  IdPartitions spelledOut() {
+    return spelled != null ? spelled : spellOut();
+  }
+
+  private IdPartitions spellOut() {
+    var ids = new IdPartitions(part.allocator);
+    var prefix = new JsonString();
+    var id = new JsonString();
+    read(
+        (_, words, count) -> {
+          for (int i = 0; i < count; i++) {
+            part.prefixes.view((int) (words[i] >>> COUNTER_BITS), prefix);
+            ids.add(id.spell(prefix, words[i] & COUNTER_MASK));
+          }
+        });
+    fullChunks.clear();
+    spelled = ids;
+    return ids;
+  }
+}
