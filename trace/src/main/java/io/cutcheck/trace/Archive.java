@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.util.function.UnaryOperator;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,10 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
    * @param content null for what is no regular file, such as a link in a tar
    */
   record Entry(String path, long size, Content content) {
+    static Entry of(String path, byte[] bytes) {
+      return new Entry(path, bytes.length, () -> new ByteArrayInputStream(bytes));
+    }
+
     String name() {
       return path.substring(path.lastIndexOf('/') + 1);
     }
@@ -130,11 +135,21 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
     return files;
   }
 
+  /** The other files are judged first, since a link to a log would no longer be known as one. */
+  Archive replacing(UnaryOperator<Entry> replacement, Runnable progressHook) throws IOException {
+    try {
+      return of(packed(progressHook).stream().map(replacement).toList(), tar);
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
   static Archive inMemory(Map<String, byte[]> files) throws IOException, RejectedRun {
     var entries = new ArrayList<Entry>();
     files.forEach(
         (path, bytes) ->
-            entries.add(new Entry(path, bytes.length, () -> new ByteArrayInputStream(bytes))));
+            entries.add(Entry.of(path, bytes)));
     return of(Tapes.joined(entries), null);
   }
 

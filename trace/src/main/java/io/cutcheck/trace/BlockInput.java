@@ -200,6 +200,13 @@ final class BlockInput {
     bytes = Arrays.copyOf(bytes, (int) Math.min(size, MOST_BUFFER_BYTES + FRAME_BYTES) + ByteWords.SLACK);
   }
 
+  BadLogException sequenceGap(long trulyBefore) {
+    String message = "%s says that %s events come before it, but %s do";
+    return new BadLogException(
+        Problem.Code.SEQUENCE_GAP,
+        message.formatted(place(), Long.toUnsignedString(eventsBefore), trulyBefore));
+  }
+
   BadLogException breach(String why) {
     return BadLogException.malformed(place() + ": " + why);
   }

@@ -28,6 +28,11 @@ final class ColumnBuilder extends RecordBuffer {
   /** For {@link FastLineParser}, the state or message that did. */
   int lastOwner = -1;
 
+  /** For {@link Transcriber}, the encoder's number for the name, and when that was given. */
+  int encodedName;
+
+  long epoch;
+
   private int size;
   private int lastPosition = -1;
   private long lastValue;

@@ -68,8 +68,7 @@ final class ColumnLogReader {
   }
 
   private void readBlock(String file) {
-    if ((block.flags & BlockInput.INIT) != 0) {
-      partial.skipLines(1);
+    if ((block.flags & BlockInput.INIT) != 0) { partial.endInit();
     }
     int before = partial.number() - 1;
     lines.startBlock(partial.line().line() - 1);
@@ -80,14 +79,9 @@ final class ColumnLogReader {
     messageOffset = partial.routes.size() - 1;
     fault = null;
     if (block.eventsBefore != before) {
-      String message = "its block says that %s events come before it, but %s do";
-      fault(
-          1,
-          new BadLogException(
-              Problem.Code.SEQUENCE_GAP,
-              message.formatted(Long.toUnsignedString(block.eventsBefore), before)));
-    }
-    decoder.readColumns(scratch, this::add);
+      fault(1, block.sequenceGap(before));
+}
+decoder.readColumns(scratch, this::add);
     int tooLong = EventLengths.firstTooLong(decoder);
     if (tooLong >= 0) {
       fault(tooLong, LineBuffer.tooLong(block.limits));

@@ -1,8 +1,8 @@
 package io.cutcheck.trace;
 
 /**
- * The fast way through a log: follows the {@link ShapeLearner} learnt so far, and adds the values
- * to the partial trace as it goes. Where it can't go on, {@link LineParser} reads the line again
+ * The fast way through a log: follows the {@link ShapeLearner} learnt so far, and gives the values
+ * to the sink as it goes. Where it can't go on, {@link LineParser} reads the line again
  * and passes over the values that are done, so nothing ever has to be undone.
  */
 final class FastLineParser {
@@ -23,7 +23,8 @@ final class FastLineParser {
   private static final int[] LEAST_OF_LENGTH = {0, 0, 10, 100, 1000, 10_000, 100_000, 1_000_000};
 
   private final PartialTrace partial;
-  private final ShapeStep.Place start;
+  private final LineSink sink;
+private final ShapeStep.Place start;
   private final JsonCursor json = new JsonCursor();
   private final JsonString text = new JsonString();
   private int valuesDone;
@@ -35,7 +36,8 @@ final class FastLineParser {
   /** The key that was read last. */
   private int key;
 
-  FastLineParser(PartialTrace partial, ShapeLearner shapes) {
+  FastLineParser(PartialTrace partial, LineSink sink, ShapeLearner shapes) {
+this.sink = sink;
     this.partial = partial;
     this.start = shapes.start;
   }
@@ -44,7 +46,7 @@ final class FastLineParser {
   int readLines(byte[] lines, int from, int end) {
     int at = from;
     for (int next; at < end && (next = read(lines, at)) != STUCK; at = next) {
-      partial.endEvent();
+      sink.endEvent();
     }
     return at;
   }
@@ -98,7 +100,7 @@ final class FastLineParser {
     int end = text.read(line, from);
     boolean taken =
         switch (step.value) {
-          case ShapeStep.STRING -> store(step, partial.codeOf(text));
+          case ShapeStep.STRING -> store(step, sink.codeOf(text));
           case ShapeStep.TO -> destination();
           case ShapeStep.FIRST_KEY -> startPatch(step.map) && key(true);
           case ShapeStep.NEXT_KEY -> key(false);
@@ -124,11 +126,11 @@ final class FastLineParser {
   /** False for a name that is repeated in its object. */
   private boolean store(ShapeStep step, long value) {
     if (step.map != null) {
-      step.map.put(state, key, value);
+      sink.put(step.map, state, key, value);
       return true;
     }
     return store(
-        step.column, step.isField ? partial.message(step.addressed) : state, step.isField, value);
+        step.column, step.isField ? sink.message(step.addressed) : state, step.isField, value);
   }
 
   private boolean store(ColumnBuilder column, int owner, boolean isField, long value) {
@@ -136,14 +138,14 @@ final class FastLineParser {
       return false;
     }
     column.lastOwner = owner;
-    partial.assign(column, owner, isField, value);
+    sink.assign(column, owner, isField, value);
     return true;
   }
 
   /** The general parser has the words for an empty id, and an empty label is none. */
   private boolean labelOrId(int role) {
     if (text.length > 0) {
-      partial.addText(role, text);
+      sink.addText(role, text);
     }
     return text.length > 0 || role == ShapeStep.LABEL;
   }
@@ -153,7 +155,7 @@ final class FastLineParser {
     if (process == StringTable.ABSENT) {
       return false;
     }
-    partial.address(process);
+    sink.address(process);
     return true;
   }
 
@@ -173,12 +175,11 @@ final class FastLineParser {
 
   private boolean fixedText(ShapeStep step) {
     if (step.value == ShapeStep.REMOVE_KEY) {
-      step.map.remove(state, key);
+      sink.remove(step.map, state, key);
     } else if (!startPatch(step.map)) {
       return false;
     } else if (step.value == ShapeStep.CLEAR_MAP) {
-      step.map.clear(state);
-    }
+      sink.clear(step.map, state); } else { sink.emptyPatch(step.map); }
     return true;
   }
 
@@ -189,7 +190,7 @@ final class FastLineParser {
 
   private int meta(byte[] line, int lineStart, int from) {
     json.start(line, lineStart, from);
-    json.skipValue();
+    json.peek(); int first = json.position(); json.skipValue(); sink.meta(line, first, json.position());
     return json.position();
   }
 
@@ -235,7 +236,7 @@ final class FastLineParser {
   private int timestamp(byte[] line, int lineStart, int from) {
     int end = longInteger(line, from);
     if (end != STUCK && line[end] != '.' && (line[end] | ' ') != 'e') {
-      partial.timestamps.add(partial.event(), number, 0);
+      sink.timestamp(number, 0);
       return end;
     }
     if (end != STUCK && line[end] == '.' && line[from] != '-') {
@@ -243,8 +244,7 @@ final class FastLineParser {
       int last = digits(line, end + 1);
       int places = last - end - 1;
       if (places > 0 && places <= Timestamps.PLACES && (line[last] | ' ') != 'e') {
-        partial.timestamps.add(
-            partial.event(), floor, number * Math.powExact(10L, Timestamps.PLACES - places));
+        sink.timestamp(floor, number * Math.powExact(10L, Timestamps.PLACES - places));
         return last;
       }
     }
@@ -252,7 +252,7 @@ final class FastLineParser {
       return STUCK;
     }
     json.start(line, lineStart, from);
-    partial.timestamps.add(partial.event(), json.decimal("\"ts\""));
+    sink.timestamp(json.decimal("\"ts\""), line, from, json.position());
     return json.position();
   }
 }

@@ -3,7 +3,7 @@ package io.cutcheck.trace;
 
 
 /**
- * The grammar of a log's line, in every legal spelling. It adds what it reads to the partial trace,
+ * The grammar of a log's line, in every legal spelling. It gives what it reads to a sink,
  * and shows it to {@link ShapeLearner}.
  */
 final class LineParser {
@@ -18,8 +18,10 @@ final class LineParser {
 
   private final JsonCursor json = new JsonCursor();
   private final PartialTrace partial;
-  private final ShapeLearner shapes;
-  private long objects;
+  private final LineSink sink;
+private final ShapeLearner shapes;
+  private byte[] line;
+private long objects;
   private long declaredEvents;
   private int valuesToPass;
   private int valueStart;
@@ -30,14 +32,15 @@ final class LineParser {
   /** A wrong type, seq or destination. It is thrown only if the rest of the line is well formed. */
   private BadLogException deferred;
 
-  LineParser(PartialTrace partial, ShapeLearner shapes) {
+  LineParser(PartialTrace partial, LineSink sink, ShapeLearner shapes) {
+this.sink = sink;
     this.partial = partial;
     this.shapes = shapes;
   }
 
-  /** Reads a line that is not blank. Its first few values may be in the partial trace already. */
+  /** Reads a line that is not blank. Its first few values may be in the sink already. */
   Kind parse(byte[] bytes, int from, int valuesDone, boolean firstLine) {
-    json.start(bytes, from);
+    line = bytes; json.start(bytes, from);
 
     valuesToPass = valuesDone;
     deferred = null;
@@ -100,18 +103,17 @@ final class LineParser {
       case LABEL -> {
         JsonString label = json.string("\"label\"");
         if (endValue(ShapeStep.LABEL) && label.length > 0) {
-          partial.addText(ShapeStep.LABEL, label);
+          sink.addText(ShapeStep.LABEL, label);
         }
       }
       case TS -> {
         DecimalNumber ts = json.decimal("\"ts\"");
         if (endValue(ShapeStep.TS)) {
-          partial.timestamps.add(partial.event(), ts);
+          sink.timestamp(ts, line, valueStart, json.position());
         }
       }
       default -> {
-        json.skipValue();
-        endValue(ShapeStep.META);
+        json.skipValue(); if (endValue(ShapeStep.META)) { sink.meta(line, valueStart, json.position()); }
       }
     }
   }
@@ -137,7 +139,7 @@ final class LineParser {
       throw BadLogException.malformed("a message's id must not be empty");
     }
     if (endValue(role)) {
-      partial.addText(role, id);
+      sink.addText(role, id);
     }
   }
 
@@ -165,7 +167,7 @@ final class LineParser {
       defer(BadLogException.unknownProcess(name));
     }
     if (endValue(ShapeStep.TO)) {
-      partial.address(process);
+      sink.address(process);
     }
   }
 
@@ -183,8 +185,8 @@ final class LineParser {
       long value = value(type);
       if (endValue(ShapeStep.valueOf(type), column, null)) {
         boolean isField = columns == partial.fields;
-        partial.assign(
-            column, isField ? partial.message(LogKey.TO.isIn(seen)) : state(), isField, value);
+        sink.assign(
+            column, isField ? sink.message(LogKey.TO.isIn(seen)) : state(), isField, value);
       }
     }
   }
@@ -198,11 +200,11 @@ final class LineParser {
     return switch (type) {
       case INTEGER -> json.integer("a value");
       case BOOLEAN -> json.truth() ? 1 : 0;
-      case STRING -> partial.codeOf(json.string("a value"));
+      case STRING -> sink.codeOf(json.string("a value"));
     };
   }
 
-  /** Applying a part of a patch twice does no harm, so this need not pass over values done. */
+  
   private void patch(JsonString name, boolean isNull) {
     MapBuilder map = partial.map(name);
     ColumnBuilder plain = partial.variables.find(name);
@@ -213,8 +215,7 @@ final class LineParser {
     map.noteOwner();
     if (isNull) {
       map.firstNull = map.firstNull == null ? partial.line() : map.firstNull;
-      map.clear(state());
-      endFixedText(ShapeStep.CLEAR_MAP, map);
+      if (endFixedText(ShapeStep.CLEAR_MAP, map)) { sink.clear(map, state()); }
       return;
     }
     map.firstObject = map.firstObject == null ? partial.line() : map.firstObject;
@@ -222,7 +223,7 @@ final class LineParser {
  defer(TypeConflicts.ofPatch(plain));
 }
 if (!json.openObject("a map")) {
-      endFixedText(ShapeStep.EMPTY_PATCH, map);
+      if (endFixedText(ShapeStep.EMPTY_PATCH, map)) { sink.emptyPatch(map); }
       return;
     }
     entry(map, ShapeStep.FIRST_KEY);
@@ -241,8 +242,7 @@ if (!json.openObject("a map")) {
     endValue(role, map.values, map);
     json.colon();
     if (json.takeNull()) {
-      map.remove(state(), key);
-      endFixedText(ShapeStep.REMOVE_KEY, map);
+      if (endFixedText(ShapeStep.REMOVE_KEY, map)) { sink.remove(map, state(), key); }
       return;
     }
     startValue();
@@ -252,8 +252,7 @@ if (!json.openObject("a map")) {
     } else if (deferred == null) {
       defer(TypeConflicts.ofPut(map, type));
     }
-map.put(state(), key, value(type));
-    endValue(ShapeStep.valueOf(type), map.values, map);
+long value = value(type); if (endValue(ShapeStep.valueOf(type), map.values, map)) { sink.put(map, state(), key, value); }
   }
 
   private ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
@@ -281,19 +280,17 @@ private void startValue() {
     return endValue(value, null, null);
   }
 
-  private void endFixedText(int value, MapBuilder map) {
-    valueStart = json.position();
-    endValue(value, map.values, map);
+  private boolean endFixedText(int value, MapBuilder map) { valueStart = json.position(); return endValue(value, map.values, map);
   }
 
-  /** Tells whether the value has yet to be added to the partial trace. */
+  /** Tells whether the value has yet to go to the sink, which gets none after a fault. */
   private boolean endValue(int value, ColumnBuilder column, MapBuilder map) {
     // The parser's state is the keys seen, the line's current key and the message's.
     int state = seen << 8 | lineKey.ordinal() << 4 | messageKey.ordinal();
     var meaning =
         new ShapeStep.Meaning(value, column, map, lineKey == LogKey.SEND, LogKey.TO.isIn(seen));
     shapes.learn(meaning, valueStart, json.position(), state);
-    return --valuesToPass < 0;
+    return --valuesToPass < 0 && deferred == null;
   }
 
   private void defer(BadLogException fault) {

@@ -69,8 +69,8 @@ final class LogGroup {
    * @param manifest null if the run has none
    * @param textBytes counts the decompressed bytes of all groups
    */
-  void parse(RunFiles files, Manifest manifest, Limits limits, AtomicLong textBytes) {
-    var reader = new LogReader(partial, new LineBuffer(limits, textBytes));
+  void parse(LineSink sink, RunFiles files, Manifest manifest, Limits limits, AtomicLong textBytes) {
+    var reader = new LogReader(partial, sink, new LineBuffer(limits, textBytes));
     var columns = new ColumnLogReader(partial, new BlockInput(limits, textBytes, partial.memory::borrow));
  try (LogInput input = files.newInput()) {
       for (RunFiles.Log log : logs) {

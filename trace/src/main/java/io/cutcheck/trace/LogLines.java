@@ -41,11 +41,41 @@ public final class LogLines implements Closeable {
 
   /** Those of the process's events {@code first} to {@code last} that exist; 0 is {@code init}. */
   public List<LogLine> read(int process, int first, int last) throws RejectedRun, IOException {
+    input.start(logs.get(process));
+    try {
+      return logs.get(process).isColumns() ? spell(logs.get(process), first, last) : copy(process, first, last);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private List<LogLine> spell(RunFiles.Log log, int first, int last) throws RejectedRun {
+    var window = new ArrayList<LogLine>();
+    var blocks = new BlockJson(limits, new AtomicLong());
+    var text = new JsonOutput();
+    try {
+      blocks.start(log, input);
+      while (blocks.nextBlock() && blocks.block.eventsBefore <= last) {
+        int before = (int) blocks.block.eventsBefore;
+        int from = Math.max(first - before, 1 - (blocks.block.flags & BlockInput.INIT));
+        for (int event = from; event <= Math.min(last - before, blocks.block.events); event++) {
+          text.length = 0;
+          blocks.write(event, text);
+          long line = blocks.lines.lineOf(event);
+          window.add(new LogLine(before + event, line, shortened(text.bytes, 0, text.length)));
+        }
+      }
+      return window;
+    } catch (BadLogException fault) {
+      throw new RejectedRun(List.of(fault.at(log.file(), 0)));
+    }
+  }
+
+  private List<LogLine> copy(int process, int first, int last) throws RejectedRun {
     var window = new ArrayList<LogLine>();
     var buffer = new LineBuffer(limits, new AtomicLong());
     long line = 1;
     int number = 0;
-    input.start(logs.get(process));
     buffer.start(input);
     try {
       while (buffer.next()) {
@@ -70,10 +100,7 @@ public final class LogLines implements Closeable {
       }
       return window;
     } catch (BadLogException fault) {
-      throw new RejectedRun(List.of(fault.at(logs.get(process).file(), line)));
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+      throw new RejectedRun(List.of(fault.at(logs.get(process).file(), line))); }
   }
 
   private String firstKey() {

@@ -1,7 +1,7 @@
 package io.cutcheck.trace;
 
 /**
- * Reads JSON logs into a partial trace, one after another, and keeps the rules about the order of lines.
+ * Reads JSON logs into a sink, one after another, and keeps the rules about the order of lines.
  */
 final class LogReader {
   /**
@@ -17,7 +17,8 @@ final class LogReader {
   private static final int LEARNING_INTERVAL = 64;
 
   private final PartialTrace partial;
-  private final LineBuffer buffer;
+  private final LineSink sink;
+private final LineBuffer buffer;
   private final ShapeLearner shapes = new ShapeLearner();
   private final FastLineParser fast;
   private final LineParser parser;
@@ -25,16 +26,17 @@ final class LogReader {
   private boolean hasInit;
   private long endLine;
 
-  LogReader(PartialTrace partial, LineBuffer buffer) {
+  LogReader(PartialTrace partial, LineSink sink, LineBuffer buffer) {
+this.sink = sink;
     this.partial = partial;
     this.buffer = buffer;
-    this.fast = new FastLineParser(partial, shapes);
-    this.parser = new LineParser(partial, shapes);
+    this.fast = new FastLineParser(partial, sink, shapes);
+    this.parser = new LineParser(partial, sink, shapes);
   }
 
   Result read(RunFiles.Log log, LogInput input) {
     partial.startProcess(log.file());
-    hasInit = false;
+    sink.startLog(log); hasInit = false;
     endLine = 0;
     buffer.start(input);
     try {
@@ -51,7 +53,8 @@ final class LogReader {
           "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
       return new Result(log.file(), new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
     }
-    return new Result(log.file(), null, events, endLine > 0);
+    sink.endLog(endLine > 0);
+return new Result(log.file(), null, events, endLine > 0);
   }
 
   private void readChunk(byte[] bytes, int end) {
@@ -88,11 +91,7 @@ final class LogReader {
 
     hasInit |= kind == LineParser.Kind.INIT;
     endLine = kind == LineParser.Kind.END ? partial.line().line() : endLine;
-    if (kind == LineParser.Kind.EVENT) {
-      partial.endEvent();
-    } else {
-      partial.skipLines(1);
-    }
+    switch (kind) { case EVENT -> sink.endEvent(); case INIT -> sink.endInit(); default -> partial.skipLines(1); }
     return parser.next();
   }
 
@@ -109,7 +108,7 @@ final class LogReader {
       }
     }
     if (lines > 0) {
-      partial.skipLines(lines);
+      sink.blankLines(lines);
     }
     return next;
   }

@@ -7,7 +7,7 @@ import java.util.List;
  * events, messages, keys and strings are numbered from 0, and its messages are not linked yet.
  * {@link TraceAssembler} joins the partial traces of a run.
  */
-final class PartialTrace {
+final class PartialTrace implements LineSink {
   final SlabAllocator allocator = new SlabAllocator();
   final MemoryAccount memory;
 
@@ -28,7 +28,7 @@ final class PartialTrace {
   final NameTable<ColumnBuilder> variables = new NameTable<>();
   final NameTable<ColumnBuilder> fields = new NameTable<>();
   final NameTable<MapBuilder> maps = new NameTable<>();
-  final KeyTable keys = new KeyTable();
+  KeyTable keys = new KeyTable();
   final StringTable strings = StringTable.of(List.of(""));
   final TimestampsBuilder timestamps = new TimestampsBuilder(this);
   final ColumnBuilder labels = new ColumnBuilder(this, "label", ValueType.STRING);
@@ -115,7 +115,28 @@ final class PartialTrace {
     otherLines.add(state(number - 1), skippedLines);
   }
 
-  void endEvent() {
+  @Override
+  public void startLog(RunFiles.Log log) {
+    // A trace needs nothing but startProcess.
+  }
+
+  @Override
+  public void endLog(boolean hasEnd) {
+    // Nor anything but endProcess.
+  }
+
+  @Override
+  public void blankLines(int count) {
+    skipLines(count);
+  }
+
+  @Override
+  public void endInit() {
+    skipLines(1);
+  }
+
+  @Override
+  public void endEvent() {
     if (eventCount == eventLimit) {
       throw BadLogException.tooLarge("too many events", "on a run's events", eventLimit);
     }
@@ -168,7 +189,8 @@ final class PartialTrace {
   }
 
   /** Adds a field's value, or a variable's unless it repeats the process's last. */
-  void assign(ColumnBuilder column, int position, boolean isField, long value) {
+  @Override
+public void assign(ColumnBuilder column, int position, boolean isField, long value) {
     if (isField || !column.endsWith(value, initialState)) {
       memory.spend(MemoryAccount.VALUE);
       column.add(position, value);
@@ -201,18 +223,54 @@ final class PartialTrace {
     return kept;
   }
 
-  /** The message that is being read. It is counted at its {@code to}, which may be any key. */
-  int message(boolean addressed) {
-    return addressed ? routes.size() - 1 : routes.size();
+  @Override
+public int message(boolean addressed) {
+return addressed ? routes.size() - 1 : routes.size();
   }
 
-  void address(int destination) {
+  @Override
+public void address(int destination) {
     routes.add(eventCount, destination);
   }
 
-  /** Adds the event's label or one of its ids, as the role in a {@link ShapeStep} says. */
-  void addText(int role, JsonString text) {
-    if (role == ShapeStep.LABEL) {
+  @Override
+  public void timestamp(long floor, long fraction) {
+    timestamps.add(eventCount, floor, fraction);
+  }
+
+  @Override
+  public void timestamp(DecimalNumber value, byte[] line, int from, int to) {
+    timestamps.add(eventCount, value);
+  }
+
+  @Override
+  public void meta(byte[] line, int from, int to) {
+    // A trace does not keep it.
+  }
+
+  @Override
+  public void put(MapBuilder map, int state, int key, long value) {
+    map.put(state, key, value);
+  }
+
+  @Override
+  public void remove(MapBuilder map, int state, int key) {
+    map.remove(state, key);
+  }
+
+  @Override
+  public void clear(MapBuilder map, int state) {
+    map.clear(state);
+  }
+
+  @Override
+  public void emptyPatch(MapBuilder map) {
+    // It changes no key.
+  }
+
+  @Override
+  public void addText(int role, JsonString text) {
+if (role == ShapeStep.LABEL) {
       labels.add(eventCount, codeOf(text));
       return;
     }
@@ -226,7 +284,8 @@ final class PartialTrace {
     }
   }
 
-  int codeOf(JsonString text) {
+  @Override
+public int codeOf(JsonString text) {
     int code = strings.find(text);
     if (code != StringTable.ABSENT) {
       return code;

@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.util.function.Function;
 import static io.cutcheck.trace.TraceAssembler.piecesByName;
 
 import java.io.IOException;
@@ -33,8 +34,15 @@ final class RunReader {
   private final Limits limits;
   private final List<RunFiles.Log> logs;
   private final Manifest manifest;
+private final Function<PartialTrace, LineSink> sinks;
 
   RunReader(RunFiles files, Limits limits) throws IOException, RejectedRun {
+    this(files, limits, part -> part);
+  }
+
+  /** With other sinks for JSON than the partial traces, a run can only be {@link #parse}d. */
+  RunReader(RunFiles files, Limits limits, Function<PartialTrace, LineSink> sinks) throws IOException, RejectedRun {
+    this.sinks = sinks;
     this.files = files;
     this.limits = limits;
     this.logs = files.logs();
@@ -45,21 +53,34 @@ final class RunReader {
   }
 
   Trace read(int threads) throws RejectedRun {
-    long worthwhile = Math.max(1, LogGroup.storedBytes(logs) / LEAST_GROUP_BYTES);
-    int groups = threads == 1 ? 1 : (int) Math.min(worthwhile, (long) GROUPS_PER_THREAD * threads);
-    return read((int) Math.min(threads, worthwhile), groups);
+    int groups = groupsFor(threads);
+    return read(Math.min(threads, groups), groups);
   }
 
-  Trace read(int threads, int groupCount) throws RejectedRun {
-    var tasks = new ParallelTasks(threads);
+  /** Stops before the links. */
+  void parse(int threads) throws RejectedRun {
+    parseSoundly(groupsFor(threads), new ParallelTasks(threads));
+  }
+
+  private int groupsFor(int threads) {
+    long worthwhile = Math.max(1, LogGroup.storedBytes(logs) / LEAST_GROUP_BYTES);
+    return threads == 1 ? 1 : (int) Math.min(worthwhile, (long) GROUPS_PER_THREAD * threads);
+  }
+
+  private List<LogGroup> parseSoundly(int groupCount, ParallelTasks tasks) throws RejectedRun {
     List<LogGroup> groups = parse(groupCount, tasks);
     if (groups.size() > 1 && !(fitTogether(groups) && problemsOf(groups).isEmpty())) {
       groups.clear(); // frees their memory for the second attempt
       groups = parse(1, tasks);
     }
     RejectedRun.throwIfAny(problemsOf(groups));
+    return groups;
+  }
 
-    boolean sealed = manifest != null || !groups.getFirst().withEnd.isEmpty();
+  Trace read(int threads, int groupCount) throws RejectedRun {
+    var tasks = new ParallelTasks(threads);
+    List<LogGroup> groups = parseSoundly(groupCount, tasks);
+boolean sealed = manifest != null || !groups.getFirst().withEnd.isEmpty();
     var warnings = new ArrayList<>(files.warnings());
     if (!sealed) {
       warnings.add(UNSEALED);
@@ -88,7 +109,7 @@ final class RunReader {
     var textBytes = new AtomicLong();
     var work = new ArrayList<Runnable>();
     for (LogGroup group : largestFirst) {
-      work.add(() -> group.parse(files, manifest, limits, textBytes));
+      work.add(() -> group.parse(sinks.apply(group.partial), files, manifest, limits, textBytes));
     }
     tasks.run(work);
     return groups;

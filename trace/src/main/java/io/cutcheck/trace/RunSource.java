@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -119,6 +120,17 @@ public final class RunSource {
     return new RunSource(
         name,
         limits -> open(limits).without(ignored),
+        progressHook,
+        heapCheck,
+        standing,
+        wantsDigest);
+  }
+
+  /** The run as it would be packed, with a file in the place of each that it has. */
+  RunSource replacing(UnaryOperator<Archive.Entry> replacement) {
+    return new RunSource(
+        name,
+        limits -> open(limits).replacing(replacement, progressHook),
         progressHook,
         heapCheck,
         standing,

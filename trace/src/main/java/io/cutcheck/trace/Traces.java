@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.InputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -86,6 +89,22 @@ public final class Traces {
   public static void writeTar(RunSource source, OutputStream out) throws RejectedRun, IOException {
     try (Archive archive = source.open(Limits.DEFAULT)) {
       TarWriter.write(archive, source.progressHook, out);
+    }
+  }
+
+/** Writes the run's logs and its manifest into a folder, which has no such files yet. */
+  public static void writeLogs(RunSource source, Limits limits, Path folder)
+      throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      files.examineOthers();
+      var entries = new ArrayList<>(files.logs().stream().map(RunFiles.Log::entry).toList());
+      // The manifest comes first, so that a folder that was left half written is rejected.
+      Optional.ofNullable(files.manifest()).ifPresent(entries::addFirst);
+      for (Archive.Entry entry : entries) {
+        try (InputStream in = entry.content().open()) {
+          Files.copy(in, folder.resolve(entry.name()));
+        }
+      }
     }
   }
 }
