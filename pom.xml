@@ -24,6 +24,7 @@
     <module>generate</module>
     <module>importer</module>
     <module>log</module>
+    <module>convert</module>
     <module>junit</module>
     <module>check</module>
     <module>view</module>
@@ -65,6 +66,11 @@
       <dependency>
         <groupId>io.cutcheck</groupId>
         <artifactId>cutcheck-maxsat</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutcheck</groupId>
+        <artifactId>cutcheck-convert</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -31,6 +31,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-convert</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-importer</artifactId>
     </dependency>
     <dependency>

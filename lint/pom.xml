@@ -26,6 +26,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-convert</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-importer</artifactId>
     </dependency>
     <dependency>

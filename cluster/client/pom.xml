@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-convert</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-query</artifactId>
     </dependency>
     <dependency>

@@ -53,7 +53,9 @@ public final class Main {
                   TestCommand.class,
                   CutsCommand.class,
                   VerifyCommand.class)),
-          new CommandGroup("Make runs", List.of(GenerateCommand.class, ImportCommand.class)),
+          new CommandGroup(
+              "Make runs",
+              List.of(GenerateCommand.class, ImportCommand.class, ConvertCommand.class)),
           new CommandGroup(
               "Use a cluster",
               List.of(

@@ -55,7 +55,7 @@ class ArchitectureTest {
   void modulesKnowOnlyThoseBeforeThem() {
     var modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        "trace query maxsat detect verify generate importer log testkit check view cli"
+        "trace query maxsat detect verify generate importer log convert testkit check view cli"
             .split(" ")) {
       modules = modules.layer(module).definedBy("io.cutcheck." + module + "..");
     }
@@ -68,6 +68,8 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("log")
         .mayNotAccessAnyLayer()
+        .whereLayer("convert")
+        .mayOnlyAccessLayers("trace", "log")
         .whereLayer("importer")
         .mayOnlyAccessLayers("trace")
         .whereLayer("query")

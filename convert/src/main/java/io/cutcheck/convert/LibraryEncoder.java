@@ -13,97 +13,119 @@ final class LibraryEncoder implements ColumnEncoder {
   private final EventColumns event;
 
   LibraryEncoder(OutputStream out, int source) {
-    try { stream = new ColumnStream(out, source); } catch (IOException e) { throw new UncheckedIOException(e); }
+    try {
+      stream = new ColumnStream(out, source);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     event = stream.event();
   }
 
-@Override
-public int text(byte[] bytes, int from, int to) {
-return event.text(bytes, from, to);
-}
+  @Override
+  public int text(byte[] bytes, int from, int to) {
+    return event.text(bytes, from, to);
+  }
 
-@Override
-public int id(byte[] bytes, int from, int to) {
-return event.id(bytes, from, to);
-}
+  @Override
+  public int id(byte[] bytes, int from, int to) {
+    return event.id(bytes, from, to);
+  }
 
-@Override
-public int key(byte[] bytes, int from, int to) {
-return event.key(bytes, from, to);
-}
+  @Override
+  public int key(byte[] bytes, int from, int to) {
+    return event.key(bytes, from, to);
+  }
 
-@Override
-public void timestamp(long floor, long fraction) {
-event.timestamp(floor, fraction);
-}
+  @Override
+  public void timestamp(long floor, long fraction) {
+    event.timestamp(floor, fraction);
+  }
 
-@Override
-public void timestamp(String number) {
-event.timestamp(number);
-}
+  @Override
+  public void timestamp(String number) {
+    event.timestamp(number);
+  }
 
-@Override
-public void label(int text) {
-event.label(text);
-}
+  @Override
+  public void label(int text) {
+    event.label(text);
+  }
 
-@Override
-public void meta(byte[] json, int from, int to) {
-event.meta(json, from, to);
-}
+  @Override
+  public void meta(byte[] json, int from, int to) {
+    event.meta(json, from, to);
+  }
 
-@Override
-public void blankLines(long count) {
-event.blankLines(count);
-}
+  @Override
+  public void blankLines(long count) {
+    event.blankLines(count);
+  }
 
-@Override
-public void send(int id, int to) {
-event.send(id, to);
-}
+  @Override
+  public void send(int id, int to) {
+    event.send(id, to);
+  }
 
-@Override
-public void field(int name, int type, long value) {
-event.field(name, type, value);
-}
+  @Override
+  public void field(int name, int type, long value) {
+    event.field(name, type, value);
+  }
 
-@Override
-public void receive(int id, boolean again) {
-if (again) { event.receiveAgain(id); } else { event.receive(id); }
-}
+  @Override
+  public void receive(int id, boolean again) {
+    if (again) {
+      event.receiveAgain(id);
+    } else {
+      event.receive(id);
+    }
+  }
 
-@Override
-public void set(int name, int type, long value) {
-event.set(name, type, value);
-}
+  @Override
+  public void set(int name, int type, long value) {
+    event.set(name, type, value);
+  }
 
-@Override
-public void put(int map, int key, int type, long value) {
-event.put(map, key, type, value);
-}
+  @Override
+  public void put(int map, int key, int type, long value) {
+    event.put(map, key, type, value);
+  }
 
-@Override
-public void remove(int map, int key) {
-event.remove(map, key);
-}
+  @Override
+  public void remove(int map, int key) {
+    event.remove(map, key);
+  }
 
-@Override
-public void clear(int map) {
-event.clear(map);
-}
+  @Override
+  public void clear(int map) {
+    event.clear(map);
+  }
 
-@Override
-public void emptyPatch(int map) {
-event.declare(map);
-}
+  @Override
+  public void emptyPatch(int map) {
+    event.declare(map);
+  }
 
-@Override
-public boolean endLine(boolean isInit) {
-long generation = event.generation(); try { if (isInit) { stream.endInit(); } else { stream.endEvent(); } } catch (IOException e) { throw new UncheckedIOException(e); } return event.generation() == generation;
-}
+  @Override
+  public boolean endLine(boolean isInit) {
+    long generation = event.generation();
+    try {
+      if (isInit) {
+        stream.endInit();
+      } else {
+        stream.endEvent();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return event.generation() == generation;
+  }
 
-@Override
-public void finish(boolean hasEnd) {
-try { stream.finish(hasEnd); } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  @Override
+  public void finish(boolean hasEnd) {
+    try {
+      stream.finish(hasEnd);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 }

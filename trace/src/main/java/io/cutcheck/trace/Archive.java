@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.util.function.UnaryOperator;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The files of a folder or a tar, readable in any order.
@@ -147,9 +147,7 @@ record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implement
 
   static Archive inMemory(Map<String, byte[]> files) throws IOException, RejectedRun {
     var entries = new ArrayList<Entry>();
-    files.forEach(
-        (path, bytes) ->
-            entries.add(Entry.of(path, bytes)));
+    files.forEach((path, bytes) -> entries.add(Entry.of(path, bytes)));
     return of(Tapes.joined(entries), null);
   }
 

@@ -185,7 +185,8 @@ final class BlockInput {
       if (filled + ByteWords.SLACK == bytes.length || bytes.length < chunk) {
         grow(Math.max(chunk, Math.min(2L * filled, count + (long) chunk)));
       }
-      int wanted = Math.min(Math.max(count - filled, chunk), bytes.length - ByteWords.SLACK - filled);
+      int wanted =
+          Math.min(Math.max(count - filled, chunk), bytes.length - ByteWords.SLACK - filled);
       int read = input.read(bytes, filled, wanted);
       filled += read;
       exhausted = read < wanted;
@@ -197,7 +198,9 @@ final class BlockInput {
     if (size > USUAL_WEIGHT) {
       memoryCheck.accept(size);
     }
-    bytes = Arrays.copyOf(bytes, (int) Math.min(size, MOST_BUFFER_BYTES + FRAME_BYTES) + ByteWords.SLACK);
+    bytes =
+        Arrays.copyOf(
+            bytes, (int) Math.min(size, MOST_BUFFER_BYTES + FRAME_BYTES) + ByteWords.SLACK);
   }
 
   BadLogException sequenceGap(long trulyBefore) {

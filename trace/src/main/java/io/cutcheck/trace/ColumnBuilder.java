@@ -162,7 +162,7 @@ final class ColumnBuilder extends RecordBuffer {
     for (SlabAllocator.Block block : blocks()) {
       for (int at = block.from(); at < block.to(); index += batch.count) {
         at = batch.decode(block.bytes(), at, block.to(), offset);
-        
+
         reader.read(index, batch.positions, batch.values, batch.count);
       }
     }
@@ -206,7 +206,5 @@ final class ColumnBuilder extends RecordBuffer {
       lastValue = value;
       return at;
     }
-
-    
   }
 }

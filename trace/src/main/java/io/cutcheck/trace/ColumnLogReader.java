@@ -68,7 +68,8 @@ final class ColumnLogReader {
   }
 
   private void readBlock(String file) {
-    if ((block.flags & BlockInput.INIT) != 0) { partial.endInit();
+    if ((block.flags & BlockInput.INIT) != 0) {
+      partial.endInit();
     }
     int before = partial.number() - 1;
     lines.startBlock(partial.line().line() - 1);
@@ -80,8 +81,8 @@ final class ColumnLogReader {
     fault = null;
     if (block.eventsBefore != before) {
       fault(1, block.sequenceGap(before));
-}
-decoder.readColumns(scratch, this::add);
+    }
+    decoder.readColumns(scratch, this::add);
     int tooLong = EventLengths.firstTooLong(decoder);
     if (tooLong >= 0) {
       fault(tooLong, LineBuffer.tooLong(block.limits));

@@ -2,8 +2,8 @@ package io.cutcheck.trace;
 
 /**
  * The fast way through a log: follows the {@link ShapeLearner} learnt so far, and gives the values
- * to the sink as it goes. Where it can't go on, {@link LineParser} reads the line again
- * and passes over the values that are done, so nothing ever has to be undone.
+ * to the sink as it goes. Where it can't go on, {@link LineParser} reads the line again and passes
+ * over the values that are done, so nothing ever has to be undone.
  */
 final class FastLineParser {
   private static final int STUCK = -1;
@@ -24,7 +24,7 @@ final class FastLineParser {
 
   private final PartialTrace partial;
   private final LineSink sink;
-private final ShapeStep.Place start;
+  private final ShapeStep.Place start;
   private final JsonCursor json = new JsonCursor();
   private final JsonString text = new JsonString();
   private int valuesDone;
@@ -37,7 +37,7 @@ private final ShapeStep.Place start;
   private int key;
 
   FastLineParser(PartialTrace partial, LineSink sink, ShapeLearner shapes) {
-this.sink = sink;
+    this.sink = sink;
     this.partial = partial;
     this.start = shapes.start;
   }
@@ -179,7 +179,10 @@ this.sink = sink;
     } else if (!startPatch(step.map)) {
       return false;
     } else if (step.value == ShapeStep.CLEAR_MAP) {
-      sink.clear(step.map, state); } else { sink.emptyPatch(step.map); }
+      sink.clear(step.map, state);
+    } else {
+      sink.emptyPatch(step.map);
+    }
     return true;
   }
 
@@ -190,7 +193,10 @@ this.sink = sink;
 
   private int meta(byte[] line, int lineStart, int from) {
     json.start(line, lineStart, from);
-    json.peek(); int first = json.position(); json.skipValue(); sink.meta(line, first, json.position());
+    json.peek();
+    int first = json.position();
+    json.skipValue();
+    sink.meta(line, first, json.position());
     return json.position();
   }
 

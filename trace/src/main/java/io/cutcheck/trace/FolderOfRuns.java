@@ -102,8 +102,7 @@ public final class FolderOfRuns {
   private static List<String> processesIn(Path run) throws IOException {
     var processes = new ArrayList<String>();
     for (String name : fileNamesIn(run)) {
-      if (LogName.of(name) instanceof LogName log
-          && !name.startsWith(AppleDouble.PREFIX)) {
+      if (LogName.of(name) instanceof LogName log && !name.startsWith(AppleDouble.PREFIX)) {
         processes.add(log.process());
       }
     }

@@ -117,7 +117,7 @@ final class JsonString {
 
   /** That of one with several bytes, by table 3-7 of the Unicode standard; 0 if it is invalid. */
   static int sizeOfCharacter(byte[] line, int at) {
-int lead = line[at] & 0xff;
+    int lead = line[at] & 0xff;
     int second = line[at + 1] & 0xff;
     int size = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
     boolean valid =

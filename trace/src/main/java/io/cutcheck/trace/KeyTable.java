@@ -72,7 +72,7 @@ final class KeyTable {
       patch++;
       return true;
     }
-boolean isNew = key != firstOfPatch && lastPatch[key] != patch;
+    boolean isNew = key != firstOfPatch && lastPatch[key] != patch;
     lastPatch[key] = patch;
     return isNew;
   }

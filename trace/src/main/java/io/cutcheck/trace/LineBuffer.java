@@ -102,7 +102,8 @@ final class LineBuffer {
   }
 
   static BadLogException tooLong(Limits limits) {
-    return BadLogException.tooLarge("the line is too long", "on a line's bytes", limits.lineBytes());
+    return BadLogException.tooLarge(
+        "the line is too long", "on a line's bytes", limits.lineBytes());
   }
 
   static void checkTotal(long totalBytes, Limits limits) {

@@ -1,10 +1,8 @@
 package io.cutcheck.trace;
 
-
-
 /**
- * The grammar of a log's line, in every legal spelling. It gives what it reads to a sink,
- * and shows it to {@link ShapeLearner}.
+ * The grammar of a log's line, in every legal spelling. It gives what it reads to a sink, and shows
+ * it to {@link ShapeLearner}.
  */
 final class LineParser {
   enum Kind {
@@ -19,9 +17,9 @@ final class LineParser {
   private final JsonCursor json = new JsonCursor();
   private final PartialTrace partial;
   private final LineSink sink;
-private final ShapeLearner shapes;
+  private final ShapeLearner shapes;
   private byte[] line;
-private long objects;
+  private long objects;
   private long declaredEvents;
   private int valuesToPass;
   private int valueStart;
@@ -33,14 +31,15 @@ private long objects;
   private BadLogException deferred;
 
   LineParser(PartialTrace partial, LineSink sink, ShapeLearner shapes) {
-this.sink = sink;
+    this.sink = sink;
     this.partial = partial;
     this.shapes = shapes;
   }
 
   /** Reads a line that is not blank. Its first few values may be in the sink already. */
   Kind parse(byte[] bytes, int from, int valuesDone, boolean firstLine) {
-    line = bytes; json.start(bytes, from);
+    line = bytes;
+    json.start(bytes, from);
 
     valuesToPass = valuesDone;
     deferred = null;
@@ -113,7 +112,10 @@ this.sink = sink;
         }
       }
       default -> {
-        json.skipValue(); if (endValue(ShapeStep.META)) { sink.meta(line, valueStart, json.position()); }
+        json.skipValue();
+        if (endValue(ShapeStep.META)) {
+          sink.meta(line, valueStart, json.position());
+        }
       }
     }
   }
@@ -121,7 +123,10 @@ this.sink = sink;
   private void sequenceNumber() {
     long seq = json.integer("\"seq\"");
     if (seq != partial.number() && deferred == null) {
-      defer(new BadLogException(Problem.Code.SEQUENCE_GAP, "\"seq\" is " + seq + ", but this is event " + partial.number() + " of its log"));
+      defer(
+          new BadLogException(
+              Problem.Code.SEQUENCE_GAP,
+              "\"seq\" is " + seq + ", but this is event " + partial.number() + " of its log"));
     }
     endValue(ShapeStep.SEQ);
   }
@@ -185,8 +190,7 @@ this.sink = sink;
       long value = value(type);
       if (endValue(ShapeStep.valueOf(type), column, null)) {
         boolean isField = columns == partial.fields;
-        sink.assign(
-            column, isField ? sink.message(LogKey.TO.isIn(seen)) : state(), isField, value);
+        sink.assign(column, isField ? sink.message(LogKey.TO.isIn(seen)) : state(), isField, value);
       }
     }
   }
@@ -204,7 +208,6 @@ this.sink = sink;
     };
   }
 
-  
   private void patch(JsonString name, boolean isNull) {
     MapBuilder map = partial.map(name);
     ColumnBuilder plain = partial.variables.find(name);
@@ -215,15 +218,19 @@ this.sink = sink;
     map.noteOwner();
     if (isNull) {
       map.firstNull = map.firstNull == null ? partial.line() : map.firstNull;
-      if (endFixedText(ShapeStep.CLEAR_MAP, map)) { sink.clear(map, state()); }
+      if (endFixedText(ShapeStep.CLEAR_MAP, map)) {
+        sink.clear(map, state());
+      }
       return;
     }
     map.firstObject = map.firstObject == null ? partial.line() : map.firstObject;
     if (deferred == null) {
- defer(TypeConflicts.ofPatch(plain));
-}
-if (!json.openObject("a map")) {
-      if (endFixedText(ShapeStep.EMPTY_PATCH, map)) { sink.emptyPatch(map); }
+      defer(TypeConflicts.ofPatch(plain));
+    }
+    if (!json.openObject("a map")) {
+      if (endFixedText(ShapeStep.EMPTY_PATCH, map)) {
+        sink.emptyPatch(map);
+      }
       return;
     }
     entry(map, ShapeStep.FIRST_KEY);
@@ -242,7 +249,9 @@ if (!json.openObject("a map")) {
     endValue(role, map.values, map);
     json.colon();
     if (json.takeNull()) {
-      if (endFixedText(ShapeStep.REMOVE_KEY, map)) { sink.remove(map, state(), key); }
+      if (endFixedText(ShapeStep.REMOVE_KEY, map)) {
+        sink.remove(map, state(), key);
+      }
       return;
     }
     startValue();
@@ -252,7 +261,10 @@ if (!json.openObject("a map")) {
     } else if (deferred == null) {
       defer(TypeConflicts.ofPut(map, type));
     }
-long value = value(type); if (endValue(ShapeStep.valueOf(type), map.values, map)) { sink.put(map, state(), key, value); }
+    long value = value(type);
+    if (endValue(ShapeStep.valueOf(type), map.values, map)) {
+      sink.put(map, state(), key, value);
+    }
   }
 
   private ColumnBuilder column(NameTable<ColumnBuilder> columns, JsonString name, ValueType type) {
@@ -260,7 +272,7 @@ long value = value(type); if (endValue(ShapeStep.valueOf(type), map.values, map)
     if (column.type == null) {
       column.declare(type, partial.line());
     }
-MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
+    MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
     if (column.lastObject == objects || map != null && map.values.lastObject == objects) {
       throw BadLogException.repeatedKey(column.name);
     }
@@ -271,7 +283,7 @@ MapBuilder map = columns == partial.fields ? null : partial.maps.find(name);
     return column;
   }
 
-private void startValue() {
+  private void startValue() {
     json.peek();
     valueStart = json.position();
   }
@@ -280,7 +292,9 @@ private void startValue() {
     return endValue(value, null, null);
   }
 
-  private boolean endFixedText(int value, MapBuilder map) { valueStart = json.position(); return endValue(value, map.values, map);
+  private boolean endFixedText(int value, MapBuilder map) {
+    valueStart = json.position();
+    return endValue(value, map.values, map);
   }
 
   /** Tells whether the value has yet to go to the sink, which gets none after a fault. */

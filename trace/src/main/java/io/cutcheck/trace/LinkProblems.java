@@ -79,7 +79,8 @@ final class LinkProblems {
         (long) event << 32 | id.number,
         () -> {
           String verb = code == Code.DUPLICATE_SEND ? "sends " : "receives ";
-          String message = verb + BadLogException.quote(id.ids.spelledOut().textOf(id.number)) + why.get();
+          String message =
+              verb + BadLogException.quote(id.ids.spelledOut().textOf(id.number)) + why.get();
           return new Problem(code, message, lines.of(event).file(), lines.of(event).line());
         });
     if (earliest.size() > Problem.MOST) {

@@ -69,17 +69,20 @@ final class LogGroup {
    * @param manifest null if the run has none
    * @param textBytes counts the decompressed bytes of all groups
    */
-  void parse(LineSink sink, RunFiles files, Manifest manifest, Limits limits, AtomicLong textBytes) {
+  void parse(
+      LineSink sink, RunFiles files, Manifest manifest, Limits limits, AtomicLong textBytes) {
     var reader = new LogReader(partial, sink, new LineBuffer(limits, textBytes));
-    var columns = new ColumnLogReader(partial, new BlockInput(limits, textBytes, partial.memory::borrow));
- try (LogInput input = files.newInput()) {
+    var columns =
+        new ColumnLogReader(partial, new BlockInput(limits, textBytes, partial.memory::borrow));
+    try (LogInput input = files.newInput()) {
       for (RunFiles.Log log : logs) {
         if (files.wantsDigest) {
           input.startHashing(log);
         } else {
           input.start(log);
         }
-        LogReader.Result result = log.isColumns() ? columns.read(log, input) : reader.read(log, input);
+        LogReader.Result result =
+            log.isColumns() ? columns.read(log, input) : reader.read(log, input);
         Problem problem =
             result.problem() == null && manifest != null
                 ? manifest.compare(log.process(), result)

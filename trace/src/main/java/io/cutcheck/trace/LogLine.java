@@ -1,7 +1,8 @@
 package io.cutcheck.trace;
 
 /**
- * An event as it is written in its log, or as JSON spells one of a column log, for showing to people.
+ * An event as it is written in its log, or as JSON spells one of a column log, for showing to
+ * people.
  *
  * @param number the event's number, or 0 for the {@code init} line
  * @param line the line in the file, from 1

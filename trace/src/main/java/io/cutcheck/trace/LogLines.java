@@ -43,7 +43,9 @@ public final class LogLines implements Closeable {
   public List<LogLine> read(int process, int first, int last) throws RejectedRun, IOException {
     input.start(logs.get(process));
     try {
-      return logs.get(process).isColumns() ? spell(logs.get(process), first, last) : copy(process, first, last);
+      return logs.get(process).isColumns()
+          ? spell(logs.get(process), first, last)
+          : copy(process, first, last);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -100,7 +102,8 @@ public final class LogLines implements Closeable {
       }
       return window;
     } catch (BadLogException fault) {
-      throw new RejectedRun(List.of(fault.at(logs.get(process).file(), line))); }
+      throw new RejectedRun(List.of(fault.at(logs.get(process).file(), line)));
+    }
   }
 
   private String firstKey() {

@@ -1,8 +1,6 @@
 package io.cutcheck.trace;
 
-/**
- * Reads JSON logs into a sink, one after another, and keeps the rules about the order of lines.
- */
+/** Reads JSON logs into a sink, one after another, and keeps the rules about the order of lines. */
 final class LogReader {
   /**
    * @param file the name by which its user knows it
@@ -18,7 +16,7 @@ final class LogReader {
 
   private final PartialTrace partial;
   private final LineSink sink;
-private final LineBuffer buffer;
+  private final LineBuffer buffer;
   private final ShapeLearner shapes = new ShapeLearner();
   private final FastLineParser fast;
   private final LineParser parser;
@@ -27,7 +25,7 @@ private final LineBuffer buffer;
   private long endLine;
 
   LogReader(PartialTrace partial, LineSink sink, LineBuffer buffer) {
-this.sink = sink;
+    this.sink = sink;
     this.partial = partial;
     this.buffer = buffer;
     this.fast = new FastLineParser(partial, sink, shapes);
@@ -36,7 +34,8 @@ this.sink = sink;
 
   Result read(RunFiles.Log log, LogInput input) {
     partial.startProcess(log.file());
-    sink.startLog(log); hasInit = false;
+    sink.startLog(log);
+    hasInit = false;
     endLine = 0;
     buffer.start(input);
     try {
@@ -51,10 +50,11 @@ this.sink = sink;
     if (endLine > 0 && parser.declaredEvents() != events) {
       String message =
           "\"end\" says " + parser.declaredEvents() + " events, but the log has " + events;
-      return new Result(log.file(), new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
+      return new Result(
+          log.file(), new Problem(Problem.Code.TRUNCATED, message, log.file(), endLine), 0, false);
     }
     sink.endLog(endLine > 0);
-return new Result(log.file(), null, events, endLine > 0);
+    return new Result(log.file(), null, events, endLine > 0);
   }
 
   private void readChunk(byte[] bytes, int end) {
@@ -91,7 +91,11 @@ return new Result(log.file(), null, events, endLine > 0);
 
     hasInit |= kind == LineParser.Kind.INIT;
     endLine = kind == LineParser.Kind.END ? partial.line().line() : endLine;
-    switch (kind) { case EVENT -> sink.endEvent(); case INIT -> sink.endInit(); default -> partial.skipLines(1); }
+    switch (kind) {
+      case EVENT -> sink.endEvent();
+      case INIT -> sink.endInit();
+      default -> partial.skipLines(1);
+    }
     return parser.next();
   }
 

@@ -136,8 +136,8 @@ record Manifest(
 
   /** Null if the manifest agrees. */
   Problem compare(String process, LogReader.Result log) {
- long declared = events.get(process);
- int count = log.events();
+    long declared = events.get(process);
+    int count = log.events();
     return declared == count
         ? null
         : truncated(

@@ -1,8 +1,8 @@
 package io.cutcheck.trace;
 
-import java.util.Collection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -24,7 +24,6 @@ final class MapMerger {
   /** Arrays of zeros, one for each key. A run may have many small maps, so they are used again. */
   private final Queue<int[]> spareTables = new ConcurrentLinkedQueue<>();
 
-  
   MapMerger(List<PartialTrace> parts, Strings strings) {
     this.parts = parts;
     this.strings = strings;
@@ -32,7 +31,8 @@ final class MapMerger {
     keyNumbers =
         parts.stream().map(part -> part.keys.texts.map(all::numberOf)).toArray(int[][]::new);
     keyTexts = all.texts;
- integers = new long[keyTexts.size()]; for (int key = 0; key < integers.length; key++) {
+    integers = new long[keyTexts.size()];
+    for (int key = 0; key < integers.length; key++) {
       OptionalLong integer = all.texts.integer(key);
       integers[key] = integer.orElse(0);
       notIntegers.set(key, integer.isEmpty());
@@ -82,7 +82,7 @@ final class MapMerger {
     return new MapVariable(values, changedKeys, mapKeys, strings, owners);
   }
 
-/** Adds the keys' texts to the run's strings, map by map, and gives the maps their codes. */
+  /** Adds the keys' texts to the run's strings, map by map, and gives the maps their codes. */
   void codeKeys(Collection<MapVariable> maps) {
     int[] codes = new int[integers.length];
     var text = new JsonString();

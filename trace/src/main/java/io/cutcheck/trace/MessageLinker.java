@@ -1,10 +1,10 @@
 package io.cutcheck.trace;
 
-import java.util.Collections;
 import io.cutcheck.trace.PartialTrace.Deliveries;
 import io.cutcheck.trace.SlabAllocator.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -52,7 +52,7 @@ final class MessageLinker {
 
   Messages link(ParallelTasks tasks) throws RejectedRun {
     var layingOut = new ArrayList<Runnable>();
-    
+
     var checking = new ArrayList<Runnable>();
     for (int index = 0; index < parts.size(); index++) {
       int part = index;
@@ -61,7 +61,7 @@ final class MessageLinker {
     }
     tasks.run(layingOut);
     join(tasks);
-tasks.run(checking);
+    tasks.run(checking);
     problems.throwIfAny();
     return new Messages(
         firstSent,
@@ -110,7 +110,8 @@ tasks.run(checking);
               part.ids().forEach(MessageIds::spelledOut);
             } else {
               byCounter.probe(number, part.receipts.ids(), receipts, firstSlot[number]);
-              byCounter.probe(number, part.redeliveries.ids(), redelivered, firstRedelivery[number]);
+              byCounter.probe(
+                  number, part.redeliveries.ids(), redelivered, firstRedelivery[number]);
             }
           });
     }

@@ -56,7 +56,7 @@ final class PartialTrace implements LineSink {
   private int eventCount;
   private int initialState;
   private int number;
-  
+
   private long skippedLines;
 
   PartialTrace(
@@ -69,7 +69,7 @@ final class PartialTrace implements LineSink {
     this.firstProcess = firstProcess;
     this.eventsByProcess = new int[processCount];
     this.files = new String[processCount];
- this.eventLimit = eventLimit;
+    this.eventLimit = eventLimit;
     this.memory = memory;
   }
 
@@ -190,7 +190,7 @@ final class PartialTrace implements LineSink {
 
   /** Adds a field's value, or a variable's unless it repeats the process's last. */
   @Override
-public void assign(ColumnBuilder column, int position, boolean isField, long value) {
+  public void assign(ColumnBuilder column, int position, boolean isField, long value) {
     if (isField || !column.endsWith(value, initialState)) {
       memory.spend(MemoryAccount.VALUE);
       column.add(position, value);
@@ -224,12 +224,12 @@ public void assign(ColumnBuilder column, int position, boolean isField, long val
   }
 
   @Override
-public int message(boolean addressed) {
-return addressed ? routes.size() - 1 : routes.size();
+  public int message(boolean addressed) {
+    return addressed ? routes.size() - 1 : routes.size();
   }
 
   @Override
-public void address(int destination) {
+  public void address(int destination) {
     routes.add(eventCount, destination);
   }
 
@@ -270,11 +270,11 @@ public void address(int destination) {
 
   @Override
   public void addText(int role, JsonString text) {
-if (role == ShapeStep.LABEL) {
+    if (role == ShapeStep.LABEL) {
       labels.add(eventCount, codeOf(text));
       return;
     }
-    
+
     if (role == ShapeStep.ID) {
       sentIds.add(text);
     } else {
@@ -285,7 +285,7 @@ if (role == ShapeStep.LABEL) {
   }
 
   @Override
-public int codeOf(JsonString text) {
+  public int codeOf(JsonString text) {
     int code = strings.find(text);
     if (code != StringTable.ABSENT) {
       return code;
@@ -294,8 +294,7 @@ public int codeOf(JsonString text) {
     return strings.intern(text);
   }
 
-
-/** The key's number in {@link #keys}, or -1 if it is not its patch's first and is repeated. */
+  /** The key's number in {@link #keys}, or -1 if it is not its patch's first and is repeated. */
   int keyOf(JsonString text, boolean isFirst) {
     int key = keyOf(text);
     return keys.addToPatch(key, isFirst) ? key : -1;

@@ -98,7 +98,8 @@ final class RunFiles implements Closeable {
         malformed(shown, "a log must lie with the others, at the top or in a tar's one top folder");
       } else if (entry.content() == null) {
         malformed(shown, "is a link or a special file, not a regular file");
-      } else if (isLog) { add(Log.of(entry));
+      } else if (isLog) {
+        add(Log.of(entry));
       } else if (manifest != null) {
         malformed(shown, "there are two manifests");
       } else {

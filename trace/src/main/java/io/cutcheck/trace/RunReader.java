@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.util.function.Function;
 import static io.cutcheck.trace.TraceAssembler.piecesByName;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * Reads a run in stages: the manifest, each log, the message links, the order. A stage that finds
@@ -34,14 +34,15 @@ final class RunReader {
   private final Limits limits;
   private final List<RunFiles.Log> logs;
   private final Manifest manifest;
-private final Function<PartialTrace, LineSink> sinks;
+  private final Function<PartialTrace, LineSink> sinks;
 
   RunReader(RunFiles files, Limits limits) throws IOException, RejectedRun {
     this(files, limits, part -> part);
   }
 
   /** With other sinks for JSON than the partial traces, a run can only be {@link #parse}d. */
-  RunReader(RunFiles files, Limits limits, Function<PartialTrace, LineSink> sinks) throws IOException, RejectedRun {
+  RunReader(RunFiles files, Limits limits, Function<PartialTrace, LineSink> sinks)
+      throws IOException, RejectedRun {
     this.sinks = sinks;
     this.files = files;
     this.limits = limits;
@@ -80,7 +81,7 @@ private final Function<PartialTrace, LineSink> sinks;
   Trace read(int threads, int groupCount) throws RejectedRun {
     var tasks = new ParallelTasks(threads);
     List<LogGroup> groups = parseSoundly(groupCount, tasks);
-boolean sealed = manifest != null || !groups.getFirst().withEnd.isEmpty();
+    boolean sealed = manifest != null || !groups.getFirst().withEnd.isEmpty();
     var warnings = new ArrayList<>(files.warnings());
     if (!sealed) {
       warnings.add(UNSEALED);

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import java.util.function.UnaryOperator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Where a run's files are. Holds nothing open, and can be read any number of times. */
 public final class RunSource {

@@ -62,7 +62,9 @@ final class Tapes {
     long tail = commit & (1 << TAIL_BITS) - 1;
     if (header.getLong(0) != MAGIC || tape.size() < HEADER_BYTES + tail) {
       throw new RejectedRun(
-          Problem.Code.TRUNCATED, "is damaged, and may have held its log's last events", tape.path());
+          Problem.Code.TRUNCATED,
+          "is damaged, and may have held its log's last events",
+          tape.path());
     }
     if (log.content() == null || log.size() < head) {
       throw new RejectedRun(

@@ -42,7 +42,10 @@ public final class TarCompression {
       var archive = new TarArchive(channel, Limits.DEFAULT);
       long plain =
           archive.entries().stream()
-              .filter(entry -> LogName.of(entry.name()) instanceof LogName log && log.compression() == Compression.NONE)
+              .filter(
+                  entry ->
+                      LogName.of(entry.name()) instanceof LogName log
+                          && log.compression() == Compression.NONE)
               .mapToLong(Archive.Entry::size)
               .sum();
       long frames =

@@ -59,8 +59,8 @@ final class TimestampsBuilder {
     }
     beyond64Bits = number.isBeyond64Bits() && beyond64Bits < 0 ? event : beyond64Bits;
     if (number.isFractional()) {
- noteFractional(event);
-}
+      noteFractional(event);
+    }
   }
 
   /** The timestamps of the whole run. */
@@ -69,7 +69,8 @@ final class TimestampsBuilder {
     PackedLongs floors =
         new ColumnMerger(pieces.stream().map(it -> it.floors).toList(), events, null).byEvent(own);
     PackedLongs fractions =
-        new ColumnMerger(pieces.stream().map(it -> it.fractions).toList(), events, null).byEvent(null);
+        new ColumnMerger(pieces.stream().map(it -> it.fractions).toList(), events, null)
+            .byEvent(null);
     var oversized = new HashMap<Integer, BigDecimal>();
     for (TimestampsBuilder piece : pieces) {
       piece.oversized.forEach((event, ts) -> oversized.put(piece.part.firstEvent + event, ts));

@@ -76,7 +76,7 @@ public final class ToColumns {
     }
   }
 
-private Entry replace(Entry file) {
+  private Entry replace(Entry file) {
     return converted.getOrDefault(file.path(), file);
   }
 }

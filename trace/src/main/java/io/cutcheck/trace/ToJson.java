@@ -52,7 +52,8 @@ public final class ToJson {
     }
     return sizes.isEmpty()
         ? Optional.empty()
-        : Optional.of(run.replacing(entry -> sizes.containsKey(entry.path()) ? asJson(entry, run) : entry));
+        : Optional.of(
+            run.replacing(entry -> sizes.containsKey(entry.path()) ? asJson(entry, run) : entry));
   }
 
   private boolean wasPlainJson(RunFiles.Log log, RunFiles files) throws IOException {

@@ -1,16 +1,15 @@
 package io.cutcheck.trace;
 
-import java.util.function.BiFunction;
-import java.util.Arrays;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -25,7 +24,7 @@ final class TraceAssembler {
   private final StringNumbering numbering;
   private final Runnable heapCheck;
   private final List<Runnable> work = new ArrayList<>();
- private final List<Runnable> workOnStrings = new ArrayList<>();
+  private final List<Runnable> workOnStrings = new ArrayList<>();
   private Labels labels;
   private Timestamps timestamps;
 
@@ -37,7 +36,7 @@ final class TraceAssembler {
     int[] firstEvent = new int[logs.size() + 1];
     int messages = 0;
     for (PartialTrace part : parts) {
-      
+
       part.firstEvent = firstEvent[part.firstProcess];
       part.firstMessage = messages;
       messages += part.routes.size();
@@ -70,22 +69,32 @@ final class TraceAssembler {
     // The sort can't be divided, so it starts first, and the columns are merged meanwhile.
     var sort = new TopologicalSort(events, messages);
     work.add(sort::run);
- work.add(() -> workOnStrings.forEach(Runnable::run));
+    work.add(() -> workOnStrings.forEach(Runnable::run));
     work.add(() -> timestamps = TimestampsBuilder.merge(ofEachPart(it -> it.timestamps), events));
-    workOnStrings.add(() -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
+    workOnStrings.add(
+        () -> labels = new Labels(events, merger(ofEachPart(it -> it.labels)).byEvent(null)));
     var mapPieces = piecesByName(parts, part -> part.maps);
     var mapNames = Set.copyOf(mapPieces.keySet());
     mapPieces.values().removeIf(pieces -> valuesOf(pieces).isEmpty());
     var maps =
-        later(mapPieces, TraceAssembler::valuesOf, (it, values) -> mapMerger.merge(it, values.toVariable()));
+        later(
+            mapPieces,
+            TraceAssembler::valuesOf,
+            (it, values) -> mapMerger.merge(it, values.toVariable()));
     var fields =
-        later(piecesByName(parts, part -> part.fields), it -> it, (_, values) -> values.toField(messages.count()));
+        later(
+            piecesByName(parts, part -> part.fields),
+            it -> it,
+            (_, values) -> values.toField(messages.count()));
     var variables =
-        later(piecesByName(parts, part -> part.variables), it -> it, (_, values) -> values.toVariable());
+        later(
+            piecesByName(parts, part -> part.variables),
+            it -> it,
+            (_, values) -> values.toVariable());
     tasks.run(work);
     numbering.finish();
     mapMerger.codeKeys(maps.values());
-var variablesByName = new TreeMap<>(variables);
+    var variablesByName = new TreeMap<>(variables);
     var allWarnings = new ArrayList<>(warnings);
     allWarnings.addAll(StoredDoubts.of(variablesByName, strings, logs.size()));
     return new Trace(
@@ -141,7 +150,7 @@ var variablesByName = new TreeMap<>(variables);
                     merged.put(name, merge.apply(ofName, merger(values)));
                   });
         });
-return merged;
+    return merged;
   }
 
   private <T> List<T> ofEachPart(Function<PartialTrace, T> piece) {

@@ -1,12 +1,12 @@
 package io.cutcheck.trace;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -92,19 +92,31 @@ public final class Traces {
     }
   }
 
-/** Writes the run's logs and its manifest into a folder, which has no such files yet. */
-  public static void writeLogs(RunSource source, Limits limits, Path folder)
+  /**
+   * Writes the run's logs and its manifest into a folder that is new or empty. Until all are
+   * written the run there is rejected, so that a part is never checked as the whole.
+   *
+   * @return the warnings about files that are left out
+   */
+  public static List<String> writeLogs(RunSource source, Limits limits, Path folder)
       throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
       files.examineOthers();
       var entries = new ArrayList<>(files.logs().stream().map(RunFiles.Log::entry).toList());
-      // The manifest comes first, so that a folder that was left half written is rejected.
-      Optional.ofNullable(files.manifest()).ifPresent(entries::addFirst);
+      Optional.ofNullable(files.manifest()).ifPresent(entries::add);
+      Path mark = Files.createDirectories(folder).resolve("unfinished" + Archive.LACKS_AN_EVENT);
+      Files.createFile(mark);
       for (Archive.Entry entry : entries) {
         try (InputStream in = entry.content().open()) {
           Files.copy(in, folder.resolve(entry.name()));
         }
       }
+      Files.delete(mark);
+      return files.warnings();
+    } catch (BadLogException changed) {
+      throw new RejectedRun(List.of(changed.at(null, 0)));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

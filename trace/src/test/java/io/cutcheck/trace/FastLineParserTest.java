@@ -13,9 +13,9 @@ class FastLineParserTest {
       new PartialTrace(
           StringTable.of(List.of("a")), 0, 1, 100, new MemoryAccount(new AtomicLong(1 << 20), 0));
   private final ShapeLearner shapes = new ShapeLearner();
-  private final FastLineParser fast = new FastLineParser(partial, shapes);
+  private final FastLineParser fast = new FastLineParser(partial, partial, shapes);
 
-  private final LineParser parser = new LineParser(partial, shapes);
+  private final LineParser parser = new LineParser(partial, partial, shapes);
 
   FastLineParserTest() {
     partial.startProcess("a.jsonl");

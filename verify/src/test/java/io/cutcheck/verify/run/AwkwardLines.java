@@ -13,8 +13,8 @@ final class AwkwardLines {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final String[] TEXTS =
       ("|a|é|€|😀|\ud83d|\ude00|\ude00\ud83d|\0|\"\n"
-           + "|7|07|0|-7|-0|+7|m007|m0|n1:17|n1:1|9223372036854775807"
-           + "|999999999999999999|m999999999999999999|m1000000000000000000|\u007f\u0080߿ࠀ")
+              + "|7|07|0|-7|-0|+7|m007|m0|n1:17|n1:1|9223372036854775807"
+              + "|999999999999999999|m999999999999999999|m1000000000000000000|\u007f\u0080߿ࠀ")
           .split("\\|");
   private static final String[] TIMES =
       ("0 -0 -0.5 1.50 1e-19 1E3 0.000000000000000001 0.0000000000000000001 9223372036854775807"
