@@ -160,8 +160,13 @@ final class BlockBodies {
   }
 
   private void values(ColumnBuffer column, int type, int from, int to) {
-    System.arraycopy(column.values, from, lane, 0, to - from);
-    typedLane(type, to - from);
+    if (to - from == 1) {
+      long value = column.values[from];
+      out.laneOfOne(type == EventColumns.STRING ? indexOf((int) value) : value);
+    } else {
+      System.arraycopy(column.values, from, lane, 0, to - from);
+      typedLane(type, to - from);
+    }
   }
 
   private void typedLane(int type, int count) {

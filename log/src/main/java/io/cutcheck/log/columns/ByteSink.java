@@ -21,15 +21,18 @@ final class ByteSink {
     length += end - start;
   }
 
-  /** Also for a single byte under 128, which is its own varint. */
+  /** Also for a single byte under 128, which is its own varint. Leaves room for one more byte. */
   void varint(long value) {
-    reserve(LONGEST_VARINT);
+    reserve(LONGEST_VARINT + 1);
+    byte[] out = bytes;
+    int at = length;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[length++] = (byte) (rest | 0x80);
+      out[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[length++] = (byte) rest;
+    out[at] = (byte) rest;
+    length = at + 1;
   }
 
   /** As UTF-8, in which half a surrogate pair takes three bytes. */
@@ -56,7 +59,9 @@ final class ByteSink {
 
   /** Writes the first values as a plain lane, and overwrites them. */
   void plainLane(long[] values, int count) {
-    if (count > 0) {
+    if (count == 1) {
+      laneOfOne(values[0]);
+    } else if (count > 0) {
       long least = values[0];
       for (int i = 1; i < count; i++) {
         least = Math.min(least, values[i]);
@@ -72,7 +77,9 @@ final class ByteSink {
 
   /** Writes the first values as a delta lane, and overwrites them. */
   void deltaLane(long[] values, int count) {
-    if (count > 0) {
+    if (count == 1) {
+      laneOfOne(values[0]);
+    } else if (count > 0) {
       long start = values[0];
       long previous = start;
       long bits = 0;
@@ -84,6 +91,12 @@ final class ByteSink {
       }
       lane(start, values, count, bits);
     }
+  }
+
+  /** Nearly every lane on a tape is such a one. */
+  void laneOfOne(long value) {
+    varint(zigzag(value));
+    bytes[length++] = 0;
   }
 
   private void lane(long start, long[] offsets, int count, long bits) {

@@ -27,9 +27,16 @@ public final class EventColumns {
 
   private static final Pattern FIXED_POINT = Pattern.compile("-?\\d{1,18}(\\.\\d{1,18})?");
   private static final int NO_TEXT = -1;
+  private static final int RECENT = 256;
 
   private final OpenBlock block;
   private final ByteSink scratch = new ByteSink();
+
+  /** Names come again and again, and this saves encoding them. */
+  private final String[] recent = new String[RECENT];
+
+  private final int[] numbersOfRecent = new int[RECENT];
+  private long generationOfRecent;
 
   /** An id is a prefix and a counter, or no text and its own. A key is a text or a number. */
   private int[] pairTexts = new int[8];
@@ -49,8 +56,17 @@ public final class EventColumns {
 
   /** The number of a name, a label, a destination, a prefix or a string value. */
   public int text(String text) {
-    int length = encode(text);
-    return text(scratch.bytes, 0, length);
+    if (generationOfRecent != block.generation) {
+      generationOfRecent = block.generation;
+      Arrays.fill(recent, null);
+    }
+    int slot = text.hashCode() & RECENT - 1;
+    if (!text.equals(recent[slot])) {
+      int length = encode(text);
+      numbersOfRecent[slot] = text(scratch.bytes, 0, length);
+      recent[slot] = text;
+    }
+    return numbersOfRecent[slot];
   }
 
   /** As {@link #text(String)}, from WTF-8. */
