@@ -31,21 +31,17 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
       sentences.add(
           "It goes on like that for %d more operations.".formatted(all.size() - shown.size()));
     }
-    if (anomaly.kind() == Anomaly.Kind.OUT_OF_ORDER) {
-      sentences.add(closing());
-    }
-    EventDescriptions descriptions = new EventDescriptions(trace);
-    List<Reason.DescribedEvent> events =
+    Surroundings around = new Surroundings(trace, new EventDescriptions(trace));
+    Optional<Integer> last =
         shown.stream()
             .flatMap(it -> Stream.of(it.call(), it.answer()))
             .filter(event -> event >= 0)
-            .distinct()
-            .sorted(Comparator.comparingInt(event -> trace.ranks()[event]))
-            .map(
-                event ->
-                    new Reason.DescribedEvent(
-                        Reason.Place.of(trace, event), descriptions.ofEvent(event)))
-            .toList();
+            .max(Comparator.comparingInt(event -> trace.ranks()[event]));
+    List<Integer> faults = last.map(around::faultsUpTo).orElse(List.of());
+    sentences.addAll(around.inWords(faults));
+    if (anomaly.kind() == Anomaly.Kind.OUT_OF_ORDER) {
+      sentences.add(closing());
+    }
     List<Reason.Binding> bindings =
         new ArrayList<>(List.of(new Reason.Binding("key", "key", key.inWords(), Optional.empty())));
     for (int at = 0; at < shown.size(); at++) {
@@ -63,35 +59,16 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
       }
     }
     return new Reason(
-        "not linearizable: " + summary() + servers(shown, descriptions),
+        "not linearizable: "
+            + summary()
+            + around.sortsServing(
+                shown.stream().mapToInt(Anomaly.Access::answer).filter(it -> it >= 0)),
         sentences,
-        events.stream().reduce((_, last) -> last),
+        last.map(around::described),
         bindings.stream().distinct().toList(),
         List.of(),
         List.of(),
-        List.of());
-  }
-
-  private String servers(List<Anomaly.Access> shown, EventDescriptions descriptions) {
-    List<String> sorts =
-        shown.stream()
-            .filter(it -> it.answer() >= 0)
-            .map(it -> serving(it.answer()))
-            .map(event -> descriptions.sortOf(event) + descriptions.onRole(event))
-            .distinct()
-            .sorted()
-            .toList();
-    return sorts.isEmpty() ? "" : ", served by " + String.join(" and ", sorts);
-  }
-
-  /** The event that sends the answer, or the answer itself if it receives nothing. */
-  private int serving(int answer) {
-    return trace
-        .messages()
-        .receivedBy(answer)
-        .map(trace.messages()::sendEvent)
-        .findFirst()
-        .orElse(answer);
+        faults.stream().map(around::described).toList());
   }
 
   private String summary() {

@@ -1,10 +1,13 @@
 package io.cutcheck.check;
 
 import io.cutcheck.detect.SkewAwareDetector;
+import io.cutcheck.detect.graph.Anomaly;
+import io.cutcheck.detect.graph.KeyFailure;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -12,6 +15,7 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
@@ -72,7 +76,9 @@ record WholeQueryVerdict(
       }
       verdict = options.certify() ? Certification.add(verdict, finding) : verdict;
       verdict =
-          options.proofs() && Verifier.needsProof(question.query(), outcome.status())
+          options.proofs()
+                  && (Verifier.needsProof(question.query(), outcome.status())
+                      || answer.derivation().orElse(null) instanceof Derivation.OrdersSearched)
               ? verdict.withDetail(Verifier.PROOF, certificate.proof())
               : verdict;
     }
@@ -80,11 +86,14 @@ record WholeQueryVerdict(
     if (!binding.isEmpty()) {
       verdict = verdict.withDetail(Verifier.BINDINGS, described(binding));
     } else if (verdict.isUnexpected() && answer.anomaly().isPresent()) {
-      verdict =
-          verdict.withDetail(
-              Reason.DETAIL,
-              new AnomalyReason(trace, question, answer.anomaly().get())
-                  .about(outcome.anyWitness().orElseThrow().key().orElseThrow()));
+      GraphNode key = outcome.anyWitness().orElseThrow().key().orElseThrow();
+      Reason reason =
+          switch (answer.anomaly().get()) {
+            case Anomaly anomaly -> new AnomalyReason(trace, question, anomaly).about(key);
+            case KeyFailure.NoOrder it ->
+                new DeadEndReason(trace, question, it.deadEnd()).about(key);
+          };
+      verdict = verdict.withDetail(Reason.DETAIL, reason);
     }
     return checker.withCause(verdict, question, binding, options);
   }

@@ -13,6 +13,9 @@ import java.util.stream.IntStream;
 
 /** Formats the details that are printed under a verdict that needs attention. */
 final class VerdictText {
+  /** The methods that decide a {@code not linearizable}. */
+  private static final List<String> OF_HISTORIES = List.of("registers", "orders");
+
   /** A larger cut is only numbers to a reader; it is in the JSON. */
   private static final int LARGEST_CUT_SHOWN = 12;
 
@@ -75,9 +78,9 @@ final class VerdictText {
         yield lines;
       }
       case Outcome.Measured peak -> List.of(query, "witness: " + cut(peak.witness()));
-      case Outcome.NeverHeld never when never.method().equals("registers") ->
+      case Outcome.NeverHeld never when OF_HISTORIES.contains(never.method()) ->
           List.of(query, "Each key is linearizable in every schedule.");
-      case Outcome.Avoidable it when it.method().equals("registers") ->
+      case Outcome.Avoidable it when OF_HISTORIES.contains(it.method()) ->
           List.of(query, "Each key is linearizable in some schedule.");
       case Outcome.Avoidable _
           when AvoidableBinding.in(verdict).orElse(null) instanceof AvoidableBinding binding ->

@@ -5,7 +5,7 @@ import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.graph.EachBindingSolver;
 import io.cutcheck.detect.graph.GraphContext;
 import io.cutcheck.detect.graph.GraphSolver;
-import io.cutcheck.detect.graph.RegisterSolver;
+import io.cutcheck.detect.graph.HistorySolver;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
@@ -149,7 +149,7 @@ public final class Detector {
   WholeQueryAnswer judge(Query query, Budget budget, Workers workers) {
     try (var parts = new PartSearch(workers)) {
       return query.predicate() instanceof Tabular.NotLinearizable form
-          ? RegisterSolver.decide(query, form, contextOf(budget, parts))
+          ? HistorySolver.decide(query, form, contextOf(budget, parts))
           : EachBindingSolver.decide(query, contextOf(budget, parts));
     }
   }
@@ -275,7 +275,7 @@ public final class Detector {
   public List<String> explain(Query query, SafePoint safePoint) {
     if (query.predicate().hasTabularForm()) {
       return switch (query.predicate()) {
-        case Tabular.NotLinearizable _ -> List.of(RegisterSolver.summary());
+        case Tabular.NotLinearizable _ -> HistorySolver.summaries();
         case Tabular.ForEach _ -> List.of(EachBindingSolver.summary());
         case Tabular.Graph it when it.standsAlone() && query.modality() == Modality.POSSIBLY ->
             List.of(GraphSolver.summary());

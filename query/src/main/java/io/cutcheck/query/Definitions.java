@@ -10,15 +10,20 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The parameters and definitions of a suite, which all of its files share.
+ * The parameters, definitions and models of a suite, which all of its files share.
  *
  * @param parameters each is a Long, a Boolean, a String, or a list of one of those
+ * @param expandedModels by name, what follows an expanded query that names the model
  * @param traced whether each token keeps the uses that led to it, of which there may be only so
  *     many; if not, it keeps only the one in its query
  */
 record Definitions(
-    Map<String, Object> parameters, Map<String, Definition> definitions, boolean traced) {
-  static final Definitions NONE = new Definitions(Map.of(), Map.of(), true);
+    Map<String, Object> parameters,
+    Map<String, Definition> definitions,
+    Map<String, ModelTable> models,
+    Map<String, String> expandedModels,
+    boolean traced) {
+  static final Definitions NONE = new Definitions(Map.of(), Map.of(), Map.of(), Map.of(), true);
 
   /**
    * One entry of {@code [define]}.
@@ -130,7 +135,7 @@ record Definitions(
             "define: " + Json.quote(name) + " is defined twice; all the files share definitions");
       }
     }
-    Definitions definitions = new Definitions(parameters, byName, traced);
+    Definitions definitions = new Definitions(parameters, byName, Map.of(), Map.of(), traced);
     Map<String, Set<String>> uses = new LinkedHashMap<>();
     for (Definition definition : all) {
       try {
@@ -144,6 +149,24 @@ record Definitions(
       requireAcyclic(new ArrayList<>(List.of(name)), uses, acyclic);
     }
     return definitions;
+  }
+
+  Definitions withModels(List<ModelTable> all) throws SuiteError {
+    Map<String, ModelTable> byName = new LinkedHashMap<>();
+    Map<String, String> expanded = new LinkedHashMap<>();
+    long length = 0;
+    for (ModelTable model : all) {
+      if (byName.put(model.name(), model) != null) {
+        throw new SuiteError(
+            "model %s is declared twice; all the files share models".formatted(model.name()));
+      }
+      expanded.put(model.name(), model.expanded(this));
+      length += expanded.get(model.name()).length();
+      if (length > Suite.MAX_LENGTH) {
+        throw new SuiteError("the models expand to more than " + Suite.MAX_LENGTH + " characters");
+      }
+    }
+    return new Definitions(parameters, definitions, byName, expanded, traced);
   }
 
   private static void requireOwnName(String table, String name) throws SuiteError {
@@ -180,7 +203,7 @@ record Definitions(
   }
 
   boolean isEmpty() {
-    return parameters.isEmpty() && definitions.isEmpty();
+    return parameters.isEmpty() && definitions.isEmpty() && models.isEmpty();
   }
 
   /** A parameter's value, spelt so that both a query and TOML can read it. */

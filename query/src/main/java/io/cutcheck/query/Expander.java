@@ -8,6 +8,7 @@ import io.cutcheck.query.Token.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,9 @@ final class Expander {
   private final List<Origin> origins = new ArrayList<>();
   private final Set<String> used = new LinkedHashSet<>();
 
+  /** For each model of the suite that is named, the first place. */
+  private final Map<String, Place> models = new LinkedHashMap<>();
+
   /** The spellings of the names that the aggregates around the end of the text bind. */
   private final Set<String> spellings = new HashSet<>();
 
@@ -115,8 +119,10 @@ final class Expander {
       TokenCursor tokens = new TokenCursor(Lexer.split(query));
       Queries.modality(tokens);
       expander.writeQuery(new Stretch(tokens, 0, tokens.end(), frame, null));
+      expander.models.forEach(
+          (name, use) -> expander.append("\n" + definitions.expandedModels().get(name), use));
     }
-    return expander.used.isEmpty()
+    return expander.used.isEmpty() && expander.models.isEmpty()
         ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0, Set.of()))
         : new Expansion(
             expander.text.toString(),
@@ -126,12 +132,34 @@ final class Expander {
   /** An expression in which these names are bound, as an expanded query spells them. */
   static Expansion expandUnder(List<String> bound, String expression, Definitions definitions) {
     Expander expander = new Expander(definitions, true);
-    Scope scope = null;
+    Map<String, String> spelt = new LinkedHashMap<>();
     for (String spelling : bound) {
       String stem = spelling.replaceFirst("_[0-9]+$", "");
-      scope = new Scope(expander.isReserved(stem) ? stem : spelling, spelling, null, scope);
+      spelt.put(expander.isReserved(stem) ? stem : spelling, spelling);
     }
     expander.spellings.addAll(bound);
+    return expandUnder(spelt, expression, definitions, expander);
+  }
+
+  /** An expression in which these names are bound, each with the spelling that it is to get. */
+  static Expansion expandUnder(
+      Map<String, String> bound, String expression, Definitions definitions) {
+    Expander expander = new Expander(definitions, true);
+    expander.spellings.addAll(bound.values());
+    return expandUnder(bound, expression, definitions, expander);
+  }
+
+  /** Whether it has a meaning of its own, if only where nothing hides that. */
+  static boolean isBuiltIn(String name) {
+    return BUILT_IN.contains(name) || HIDEABLE.contains(name);
+  }
+
+  private static Expansion expandUnder(
+      Map<String, String> bound, String expression, Definitions definitions, Expander expander) {
+    Scope scope = null;
+    for (Map.Entry<String, String> name : bound.entrySet()) {
+      scope = new Scope(name.getKey(), name.getValue(), null, scope);
+    }
     Frame frame = new Frame(expression, new Span(0, expression.length()), null, null, null);
     TokenCursor tokens = new TokenCursor(Lexer.split(expression));
     expander.write(new Stretch(tokens, 0, tokens.end(), frame, scope));
@@ -167,6 +195,8 @@ final class Expander {
       Token other = actual.at(at);
       if (token.is(HOLE) && at < actual.end()) {
         at = actual.closerAt(at);
+      } else if (token.kind() == Kind.END && other.is(ModelParser.KEYWORD)) {
+        return true;
       } else if (token.kind() != other.kind() || !token.text().equals(other.text())) {
         return false;
       }
@@ -245,7 +275,12 @@ final class Expander {
     boolean called = stretch.tokens.at(at + 1).is("(");
     Scope bound = Scope.find(stretch.scope, name);
     Place use = stretch.place(at, at);
-    if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
+    if (bound == null && stretch.tokens.atStepOfModel(at)) {
+      if (definitions != null && definitions.models().containsKey(name)) {
+        models.putIfAbsent(name, use);
+      }
+      append(name, use);
+    } else if (called && ReferenceParser.NEVER_HIDDEN.contains(name)
         || bound == null && BUILT_IN.contains(name)
         || isVisible(name, called, bound)
         || bound != null && bound.argument == null && isNeverHiddenDomain(stretch.tokens, at)) {

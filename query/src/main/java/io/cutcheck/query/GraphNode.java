@@ -2,6 +2,7 @@ package io.cutcheck.query;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -10,7 +11,8 @@ import java.util.stream.LongStream;
  * A graph's node or a register's key. An integer is its decimal text. In JSON it is a string, or
  * for a tuple a list of strings.
  */
-public record GraphNode(List<String> texts, boolean isTuple) implements Json {
+public record GraphNode(List<String> texts, boolean isTuple)
+    implements Json, Comparable<GraphNode> {
   public GraphNode {
     texts = List.copyOf(texts);
   }
@@ -30,6 +32,14 @@ public record GraphNode(List<String> texts, boolean isTuple) implements Json {
     return texts.stream()
         .map(it -> it.matches("0|-?[1-9][0-9]{0,17}") ? it : Json.quote(Surrogates.shorten(it, 80)))
         .collect(Collectors.joining(", ", isTuple ? "(" : "", isTuple ? ")" : ""));
+  }
+
+  @Override
+  public int compareTo(GraphNode other) {
+    int sign = Boolean.compare(isTuple, other.isTuple);
+    return sign != 0
+        ? sign
+        : Arrays.compare(texts.toArray(String[]::new), other.texts.toArray(String[]::new));
   }
 
   @Override

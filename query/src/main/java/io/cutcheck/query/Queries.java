@@ -49,6 +49,9 @@ public final class Queries {
         throw tokens.unexpected("an operator or the end of the query");
       }
       requireSmall(predicate, tokens);
+      if (predicate instanceof Tabular.NotLinearizable form) {
+        TabularParser.requireKnownSteps(form);
+      }
       var contradictions = new SelfContradictions(predicate, expansion.source());
       return new Query(
           expansion.text(),

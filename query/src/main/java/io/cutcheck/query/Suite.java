@@ -48,6 +48,7 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
     shared.parameters().forEach((name, value) -> set(toml, Toml.quote(name), value));
     toml.append(shared.definitions().isEmpty() ? "" : "[define]\n");
     shared.definitions().values().forEach(it -> set(toml, Toml.quote(it.title()), it.text()));
+    shared.models().values().forEach(model -> toml.append(model.toToml()));
     questions.forEach(question -> write(question, toml));
     return toml.toString();
   }

@@ -32,6 +32,7 @@ public final class SuiteReader {
   private final Parameters parameters = new Parameters();
   private final IncludingFiles includers = new IncludingFiles();
   private final List<Definition> definitions = new ArrayList<>();
+  private final List<ModelTable> models = new ArrayList<>();
 
   /**
    * For each file that was read, those that it includes, directly or not; null while it is open.
@@ -83,10 +84,14 @@ public final class SuiteReader {
   public Suite read(String toml, Path file) throws SuiteError {
     collect(toml, file, true);
     Definitions shared =
-        Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced);
+        Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced)
+            .withModels(models);
     if (entries.containsKey("params") && !shared.parameters().isEmpty()
         || entries.containsKey("define") && !definitions.isEmpty()) {
       throw new SuiteError("a question is named like the table [params] or [define]; rename it");
+    }
+    if (entries.containsKey(ModelTable.KEY) && !models.isEmpty()) {
+      throw new SuiteError("a question is named like the tables [model.NAME]; rename it");
     }
     if (entries.containsKey("reproduce") && reproduce.isPresent()) {
       throw new SuiteError("a question is named like the setting reproduce; rename it");
@@ -187,7 +192,15 @@ public final class SuiteReader {
     Map<String, Object> top = new LinkedHashMap<>(Toml.parse(toml).entries());
     Map<String, Object> settings = new HashMap<>();
     for (String key :
-        List.of("include", "params", "define", "unset", "unseen", "skew", "reproduce")) {
+        List.of(
+            "include",
+            "params",
+            "define",
+            "unset",
+            "unseen",
+            "skew",
+            "reproduce",
+            ModelTable.KEY)) {
       if (top.containsKey(key)
           && !(top.get(key) instanceof Table table && table.entries().containsKey("query"))) {
         settings.put(key, top.remove(key));
@@ -225,6 +238,9 @@ public final class SuiteReader {
                 .formatted(entry.getKey()));
       }
       definitions.add(Definition.parse(entry.getKey(), text));
+    }
+    for (Map.Entry<String, Object> entry : table(ModelTable.KEY, settings).entrySet()) {
+      models.add(ModelTable.read(entry.getKey(), entry.getValue()));
     }
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
     usual.skew().ifPresent(skew -> includers.add(file, below, skew));

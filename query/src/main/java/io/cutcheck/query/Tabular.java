@@ -24,7 +24,17 @@ public sealed interface Tabular extends Expr {
     EDGE,
     WRITE,
     SWAP,
-    READ
+    READ,
+    DIFFERS,
+    APPEND,
+    ENQUEUE,
+    DEQUEUE,
+    /** Of a {@link Model}. */
+    STEP;
+
+    public boolean isOfQueue() {
+      return this == ENQUEUE || this == DEQUEUE;
+    }
   }
 
   /** A node or a register's key, as it is written: one value, or a flat tuple of values. */
@@ -34,12 +44,28 @@ public sealed interface Tabular extends Expr {
    * What a generator yields. As an expression it is true.
    *
    * @param nodes an edge's two ends, or an operation's key
-   * @param values an operation's value, after a swap's old one
-   * @param times an operation's call, and then a read's answer
+   * @param name an operation's, as it is written: "swap", or "lock.acquire"
+   * @param values an operation's arguments
+   * @param times an operation's call, and then its answer if it has one
    */
   record Row(
-      RowKind kind, List<NodeExpr> nodes, List<Expr> values, List<Expr.StateRef> times, Span span)
+      RowKind kind,
+      String name,
+      List<NodeExpr> nodes,
+      List<Expr> values,
+      List<Expr.StateRef> times,
+      Span span)
       implements Tabular {
+    /** One that is no operation, and so has no name. */
+    public Row(
+        RowKind kind,
+        List<NodeExpr> nodes,
+        List<Expr> values,
+        List<Expr.StateRef> times,
+        Span span) {
+      this(kind, "", nodes, values, times, span);
+    }
+
     @Override
     public List<Expr> parts() {
       return Stream.concat(nodes.stream().flatMap(it -> it.values.stream()), values.stream())
@@ -50,6 +76,7 @@ public sealed interface Tabular extends Expr {
     public Row mapParts(UnaryOperator<Expr> change) {
       return new Row(
           kind,
+          name,
           nodes.stream()
               .map(it -> new NodeExpr(it.values.stream().map(change).toList(), it.isTuple))
               .toList(),
@@ -96,8 +123,18 @@ public sealed interface Tabular extends Expr {
     }
   }
 
-  /** {@code not linearizable(G, ...)}, which is a whole predicate. */
-  record NotLinearizable(List<Expr.Aggregate> generators, Span span) implements Tabular {
+  /**
+   * {@code not linearizable(G, ...)}, which is a whole predicate.
+   *
+   * @param models those whose steps it names. If it fits a run, there is at most one
+   */
+  record NotLinearizable(List<Expr.Aggregate> generators, List<Model> models, Span span)
+      implements Tabular {
+    /** What each generator yields. */
+    public List<Row> operations() {
+      return Lists.map(generators, it -> (Row) it.body());
+    }
+
     @Override
     public List<Expr> parts() {
       return List.copyOf(generators);
@@ -105,7 +142,7 @@ public sealed interface Tabular extends Expr {
 
     @Override
     public NotLinearizable mapParts(UnaryOperator<Expr> change) {
-      return new NotLinearizable(mapAll(generators, change), span);
+      return new NotLinearizable(mapAll(generators, change), models, span);
     }
   }
 

@@ -11,7 +11,17 @@ import java.util.function.Supplier;
 final class TabularParser {
   /** A suite's own definitions and parameters hide these. */
   static final List<String> NAMES =
-      List.of("cycle", "reaches", "linearizable", "write", "swap", "read");
+      List.of(
+          "cycle",
+          "reaches",
+          "linearizable",
+          "write",
+          "swap",
+          "read",
+          "differs",
+          "append",
+          "enqueue",
+          "dequeue");
 
   private static final String EDGES =
       "a generator of edges, as in ((t, p.waits[t]) for p in procs for t in p.waits)";
@@ -23,11 +33,19 @@ final class TabularParser {
   private static final Map<String, String> SIGNATURES =
       Map.of(
           "write",
-          "write(key, value, call)",
+          "write(key, value, call, answer)",
           "swap",
-          "swap(key, old, value, call)",
+          "swap(key, old, value, call, answer)",
           "read",
-          "read(key, value, call, answer)");
+          "read(key, value, call, answer)",
+          "differs",
+          "differs(key, value, call, answer)",
+          "append",
+          "append(key, text, call, answer)",
+          "enqueue",
+          "enqueue(key, value, call, answer)",
+          "dequeue",
+          "dequeue(key, value, call, answer)");
 
   private final TokenCursor tokens;
   private final OperatorParser operators;
@@ -75,11 +93,45 @@ final class TabularParser {
     }
     tokens.next();
     List<Expr.Aggregate> generators = arguments(this::operation, OPERATIONS);
-    if (tokens.position() + parentheses != tokens.end()) {
+    if (tokens.position() + parentheses != tokens.end()
+        && !tokens.peek(parentheses).is(ModelParser.KEYWORD)) {
       throw word.error(WHOLE_QUERY);
     }
     tokens.close(parentheses);
-    return Optional.of(new Tabular.NotLinearizable(generators, tokens.since(start)));
+    Span span = tokens.since(start);
+    List<Model> models = new ArrayList<>();
+    while (tokens.accept(ModelParser.KEYWORD)) {
+      models.add(new ModelParser(tokens, operators).model());
+    }
+    return Optional.of(new Tabular.NotLinearizable(generators, List.copyOf(models), span));
+  }
+
+  /** Refuses a step that no model of the query has, or that takes other arguments. */
+  static void requireKnownSteps(Tabular.NotLinearizable form) {
+    List<Model.Step> steps = Lists.flatMap(form.models(), Model::steps);
+    for (Tabular.Row row :
+        Lists.filter(form.operations(), it -> it.kind() == Tabular.RowKind.STEP)) {
+      Model.Step step =
+          steps.stream().filter(it -> it.name().equals(row.name())).findFirst().orElse(null);
+      if (step == null) {
+        throw new QueryError(
+            "no model has the step %s; a suite declares one under [model.NAME]%s"
+                .formatted(
+                    row.name(), SpellingHint.among(row.name(), Lists.map(steps, Model.Step::name))),
+            row.span());
+      } else if (step.arguments().size() != row.values().size()) {
+        List<String> all =
+            Lists.concat(Lists.concat(List.of("key"), step.arguments()), List.of("call", "answer"));
+        throw otherArguments("%s(%s)".formatted(row.name(), String.join(", ", all)), row.span());
+      }
+    }
+  }
+
+  private static QueryError otherArguments(String signature, Span span) {
+    return new QueryError(
+        "this takes other arguments; write %s, or leave out an answer that never came"
+            .formatted(signature),
+        span);
   }
 
   /** A query that starts with {@code for}. */
@@ -178,31 +230,48 @@ final class TabularParser {
     }
     int parentheses = tokens.open();
     Token function = tokens.peek();
-    if (function.kind() != Token.Kind.NAME
-        || !SIGNATURES.containsKey(function.text())
-        || !tokens.peek(1).is("(")) {
+    boolean isStep = tokens.atStepOfModel(tokens.position());
+    if (!isStep
+        && (function.kind() != Token.Kind.NAME
+            || !SIGNATURES.containsKey(function.text())
+            || !tokens.peek(1).is("("))) {
       throw tokens.unexpected(
-          "write(key, value, call), swap(key, old, value, call) or read(key, value, call, answer)");
+          "write(key, value, call), or a swap, read, differs, append, enqueue, dequeue or"
+              + " MODEL.STEP");
     }
-    tokens.next();
-    if (tokens.commasInside(tokens.position()) != (function.is("write") ? 2 : 3)) {
-      throw function.error("this takes other arguments; write " + SIGNATURES.get(function.text()));
+    String name =
+        tokens.next().text() + (isStep ? tokens.next().text() + tokens.next().text() : "");
+    var kind =
+        isStep ? Tabular.RowKind.STEP : Tabular.RowKind.valueOf(name.toUpperCase(Locale.ROOT));
+    int left = tokens.commasInside(tokens.position());
+    int least =
+        isStep || kind == Tabular.RowKind.DEQUEUE ? 0 : kind == Tabular.RowKind.SWAP ? 2 : 1;
+    int most = isStep ? left : Math.max(least, 1);
+    if (left <= least || left > most + 2) {
+      throw otherArguments(
+          SIGNATURES.getOrDefault(name, name + "(key, ..., call, answer)"), function.span());
     }
     tokens.expect("(");
     Tabular.NodeExpr key = node();
     List<Expr> values = new ArrayList<>();
-    for (int left = function.is("swap") ? 2 : 1; left > 0; left--) {
-      tokens.expect(",");
-      values.add(operators.expression());
-    }
     List<Expr.StateRef> times = new ArrayList<>();
-    while (tokens.accept(",") && !tokens.peek().is(")")) {
-      times.add(operators.references().state("a call or an answer is"));
+    for (; left > 0; left--) {
+      tokens.expect(",");
+      if (values.size() < least || left > 2 || left == 2 && values.size() < most && !atState()) {
+        values.add(operators.expression());
+      } else {
+        times.add(operators.references().state("a call or an answer is"));
+      }
     }
+    tokens.accept(",");
     tokens.close(1 + parentheses);
-    var kind = Tabular.RowKind.valueOf(function.text().toUpperCase(Locale.ROOT));
     return new Tabular.Row(
-        kind, List.of(key), List.copyOf(values), List.copyOf(times), tokens.since(start));
+        kind, name, List.of(key), List.copyOf(values), List.copyOf(times), tokens.since(start));
+  }
+
+  private boolean atState() {
+    ReferenceParser references = operators.references();
+    return references.atReference() && !references.atMember() && !references.atIdentity();
   }
 
   Tabular.NodeExpr node() {

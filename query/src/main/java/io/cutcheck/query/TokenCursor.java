@@ -54,6 +54,15 @@ final class TokenCursor {
     return tokens.get(position);
   }
 
+  /** Whether {@code MODEL.STEP(} starts at this position. */
+  boolean atStepOfModel(int position) {
+    return position + 3 < end()
+        && at(position).kind() == Kind.NAME
+        && at(position + 1).is(".")
+        && at(position + 2).kind() == Kind.NAME
+        && at(position + 3).is("(");
+  }
+
   /** The position of the end of the text. */
   int end() {
     return tokens.size() - 1;

@@ -58,7 +58,11 @@ class TabularFormsTest {
           possibly ended and not linearizable(write(1, 1, p) for p in procs) @ is a whole query
           highest not linearizable(write(1, 1, p) for p in procs)   @ is a whole query
           possibly not linearizable(WAITS)                          @ expected write(key, value, call)
-          possibly not linearizable(read(1, 1, p) for p in procs)   @ write read(key, value, call, answer)
+          possibly not linearizable(read(1, p) for p in procs)      @ write read(key, value, call, answer)
+          possibly not linearizable(read(1, 1, p, p, p) for p in procs) @ write read(key, value, call, answer)
+          possibly not linearizable(append(1, 1, p) for p in procs) @ adds a string to a string
+          possibly not linearizable((enqueue(1, 1, p) for p in procs), (read(1, 1, p) for p in procs)) @ ask two questions
+          possibly not linearizable(lock.take(1, p) for p in procs) @ no model has the step lock.take
           possibly not linearizable(write(1, 1, m) for m in sent)   @ use sender(m)
           possibly not linearizable(swap(1, 1, "a", p) for p in procs) @ all integers or all strings
           possibly not linearizable(read(1, 1, sender(m), receiver(m)) for m in sent) @ for m in received

@@ -2,6 +2,7 @@ package io.cutcheck.testkit;
 
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
+import io.cutcheck.query.Model;
 import io.cutcheck.query.Tabular;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
@@ -20,59 +21,60 @@ import java.util.stream.Collectors;
  * in which they can take effect, cut by cut.
  */
 final class ReferenceRegister {
-  /**
-   * A read has an answer and finds a value. A write stores one, and a swap does both. What it lacks
-   * is null.
-   */
-  private record Operation(
-      ReferenceEvaluator.State call,
-      ReferenceEvaluator.State answer,
-      Object finds,
-      Object stores) {}
-
   /** What the key holds, and which operations have taken effect. */
-  private record Guess(Object value, Set<Operation> done) {}
+  private record Guess(Object value, Set<ReferenceOperation> done) {}
 
-  private final Set<Operation> operations = new HashSet<>();
+  private final Set<ReferenceOperation> operations = new HashSet<>();
   private final Object zero;
+  private final Model model;
+  private final ReferenceEvaluator evaluator;
 
-  private ReferenceRegister(Object zero) {
-    this.zero = zero;
+  private ReferenceRegister(ReferenceOperation first, Model model, ReferenceEvaluator evaluator) {
+    this.zero = first.start(model, evaluator);
+    this.model = model;
+    this.evaluator = evaluator;
   }
 
   /** By key. The evaluator is at the full cut. Nothing, if the query is invalid. */
   static Optional<Map<GraphNode, ReferenceRegister>> of(
       Tabular.NotLinearizable form, ReferenceEvaluator atTheEnd) {
     Map<GraphNode, ReferenceRegister> registers = new HashMap<>();
+    Model model = form.models().isEmpty() ? null : form.models().getFirst();
     for (Expr.Aggregate generator : form.generators()) {
       Tabular.Row row = (Tabular.Row) generator.body();
       for (ReferenceEvaluator.Scope scope : atTheEnd.bindings(generator.clauses(), null)) {
-        Object value = atTheEnd.value(row.values().getLast(), scope);
-        boolean isRead = row.kind() == Tabular.RowKind.READ;
+        var operation =
+            new ReferenceOperation(
+                row.kind(),
+                row.name(),
+                row.values().stream().map(it -> atTheEnd.value(it, scope)).toList(),
+                atTheEnd.state(row.times().getFirst(), scope),
+                row.times().size() > 1 ? atTheEnd.state(row.times().getLast(), scope) : null);
         registers
             .computeIfAbsent(
                 atTheEnd.node(row.nodes().getFirst(), scope),
-                _ -> new ReferenceRegister(value instanceof String ? "" : (Object) 0L))
+                _ -> new ReferenceRegister(operation, model, atTheEnd))
             .operations
-            .add(
-                new Operation(
-                    atTheEnd.state(row.times().getFirst(), scope),
-                    isRead ? atTheEnd.state(row.times().getLast(), scope) : null,
-                    row.kind() == Tabular.RowKind.WRITE
-                        ? null
-                        : atTheEnd.value(row.values().getFirst(), scope),
-                    isRead ? null : value));
+            .add(operation);
       }
     }
+    boolean mayRepeat =
+        registers.values().stream()
+            .flatMap(it -> it.operations.stream())
+            .anyMatch(it -> it.stores() && it.answer() != null);
     return Optional.of(registers)
-        .filter(all -> all.values().stream().allMatch(it -> it.isValid(atTheEnd)));
+        .filter(all -> all.values().stream().allMatch(it -> it.isValid(mayRepeat)));
   }
 
-  private boolean isValid(ReferenceEvaluator order) {
+  private boolean isValid(boolean mayRepeat) {
     Set<Object> stored = new HashSet<>(Set.of(zero));
     return operations.stream()
         .allMatch(
-            it -> it.answer == null ? stored.add(it.stores) : order.before(it.call, it.answer));
+            it ->
+                (it.answer() == null || evaluator.before(it.call(), it.answer()))
+                    && (mayRepeat || !it.stores() || stored.add(it.arguments().getLast()))
+                    && (it.kind() != Tabular.RowKind.ENQUEUE
+                        || !ReferenceOperation.isZero(it.arguments().getFirst())));
   }
 
   /** Whether it passes in the schedule with these cuts. */
@@ -119,17 +121,19 @@ final class ReferenceRegister {
     Deque<Guess> waiting = new ArrayDeque<>(earlier);
     waiting.removeIf(
         guess ->
-            operations.stream().anyMatch(it -> has.test(it.answer) && !guess.done.contains(it)));
+            operations.stream().anyMatch(it -> has.test(it.answer()) && !guess.done.contains(it)));
     Set<Guess> found = new HashSet<>();
     while (!waiting.isEmpty()) {
       Guess guess = waiting.pop();
-      for (Operation next : found.add(guess) ? operations : Set.<Operation>of()) {
-        if (!guess.done.contains(next)
-            && has.test(next.call)
-            && (next.finds == null || next.finds.equals(guess.value))) {
-          Set<Operation> done = new HashSet<>(guess.done);
+      for (ReferenceOperation next : found.add(guess) ? operations : Set.<ReferenceOperation>of()) {
+        Object value =
+            !guess.done.contains(next) && has.test(next.call())
+                ? next.effect(guess.value, model, evaluator)
+                : null;
+        if (value != null) {
+          Set<ReferenceOperation> done = new HashSet<>(guess.done);
           done.add(next);
-          waiting.push(new Guess(next.stores == null ? guess.value : next.stores, done));
+          waiting.push(new Guess(value, done));
         }
       }
     }

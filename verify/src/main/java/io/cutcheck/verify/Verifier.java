@@ -22,8 +22,8 @@ import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.graph.CheckScope;
+import io.cutcheck.verify.graph.HistoryCheck;
 import io.cutcheck.verify.graph.PublishedBinding;
-import io.cutcheck.verify.graph.RegisterCheck;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
@@ -261,7 +261,7 @@ public final class Verifier {
     run.auditOrder();
     try {
       var form = (Tabular.NotLinearizable) UnsetKeys.resolved(question, run).query().predicate();
-      return new RegisterCheck(form, new CheckScope(joins, question.skew(), meter)).isValid();
+      return new HistoryCheck(form, new CheckScope(joins, question.skew(), meter)).isSurelyValid();
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return false;
     }

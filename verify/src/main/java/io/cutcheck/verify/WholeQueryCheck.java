@@ -9,7 +9,7 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.graph.CheckScope;
 import io.cutcheck.verify.graph.CutClaims;
 import io.cutcheck.verify.graph.EachBindingCheck;
-import io.cutcheck.verify.graph.RegisterCheck;
+import io.cutcheck.verify.graph.HistoryCheck;
 import io.cutcheck.verify.run.Run;
 import java.util.Arrays;
 import java.util.List;
@@ -44,11 +44,11 @@ record WholeQueryCheck(
   }
 
   Finding ofRegisters(Tabular.NotLinearizable form, boolean possibly, Outcome outcome) {
-    RegisterCheck registers = new RegisterCheck(form, scope);
+    HistoryCheck registers = new HistoryCheck(form, scope);
     if (!registers.isValid()) {
       return Finding.refused(
-          "the query is invalid: a value is stored twice or is the zero, or a read is not called"
-              + " before it is answered");
+          "the query is invalid: an operation is not called before it is answered, the zero is"
+              + " enqueued, or values repeat though no write has an answer");
     }
     return switch (outcome) {
       case Outcome.Held it -> fails(registers, possibly, it.witness());
@@ -64,7 +64,7 @@ record WholeQueryCheck(
     };
   }
 
-  private Finding fails(RegisterCheck registers, boolean possibly, Outcome.Witness witness) {
+  private Finding fails(HistoryCheck registers, boolean possibly, Outcome.Witness witness) {
     Run run = schedules.run();
     if (witness.key().isEmpty()
         || !Arrays.equals(VerdictCheck.cutOf(witness, run), run.fullCut())) {
@@ -76,7 +76,7 @@ record WholeQueryCheck(
       return shown(
           registers.isShownToFailInAll(key, derivation), "its key fails in every schedule");
     }
-    return registers.failsInSome(key, schedule)
+    return registers.failsInSome(key, schedule, derivation)
         ? Finding.inFull("its key fails in some schedule")
         : Finding.refused(
             "the key %s is linearizable in %s schedule"

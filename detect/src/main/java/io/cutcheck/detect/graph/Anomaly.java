@@ -2,8 +2,8 @@ package io.cutcheck.detect.graph;
 
 import java.util.List;
 
-/** The few operations that show that a key is not linearizable. */
-public record Anomaly(Kind kind, List<Access> operations) {
+/** The few operations that show that a key with unique values is not linearizable. */
+public record Anomaly(Kind kind, List<Access> operations) implements KeyFailure {
   public enum Kind {
     /** The only operation finds a value that nothing stores. */
     NEVER_STORED,

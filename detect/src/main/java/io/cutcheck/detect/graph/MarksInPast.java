@@ -28,8 +28,8 @@ final class MarksInPast {
 
   final LongArrayList words = new LongArrayList();
 
-  private final Marks items;
-  private final Marks askers;
+  private final KeyedMarks items;
+  private final KeyedMarks askers;
   private final EventOrder order;
   private final boolean withOwnEvent;
   private final int[] keys;
@@ -38,7 +38,7 @@ final class MarksInPast {
   /**
    * @param withOwnEvent whether a mark at the asker's own event is in its past
    */
-  MarksInPast(Marks items, Marks askers, boolean withOwnEvent, EventOrder order) {
+  MarksInPast(KeyedMarks items, KeyedMarks askers, boolean withOwnEvent, EventOrder order) {
     this.items = items;
     this.askers = askers;
     this.order = order;

@@ -4,10 +4,6 @@ import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
-import io.cutcheck.query.Query;
-import io.cutcheck.query.QueryError;
-import io.cutcheck.query.Tabular;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.WriteId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -23,8 +19,8 @@ import java.util.stream.IntStream;
  * schedule, which needs no clocks, and then all schedules. Cost: the messages times the processes,
  * and the concurrent pairs of a call and an answer on one key.
  */
-public final class RegisterSolver {
-  private static final String METHOD = "registers";
+final class RegisterSolver {
+  static final String METHOD = "registers";
   private static final String SUMMARY =
       "orders the values of each key, and compares each answer with the calls that could come on"
           + " either side of it";
@@ -41,7 +37,7 @@ public final class RegisterSolver {
 
   private record Conflict(int key, IntList pairs) {}
 
-  private RegisterSolver(Modality modality, OperationLog log, GraphContext context) {
+  RegisterSolver(Modality modality, OperationLog log, GraphContext context) {
     this.context = context;
     this.order = context.order();
     this.log = log;
@@ -49,32 +45,12 @@ public final class RegisterSolver {
     this.blocks = new ValueBlocks(log);
   }
 
-  public static WholeQueryAnswer decide(
-      Query query, Tabular.NotLinearizable form, GraphContext context) {
-    List<String> warnings = List.of();
-    WholeQueryAnswer found;
-    try {
-      OperationLog log = new OperationLog(form, context);
-      warnings = log.warnings();
-      found = new RegisterSolver(query.modality(), log, context).decide();
-    } catch (QueryError e) {
-      QueryError located = query.source().locate(e);
-      found =
-          new WholeQueryAnswer(
-              new Outcome.Invalid(located.getMessage(), located.span()), Optional.empty());
-    } catch (OutOfSteps | TooManyRows e) {
-      found = WholeQueryAnswer.of(context.incomplete(METHOD, e));
-    }
-    return new WholeQueryAnswer(
-        found.outcome(), found.derivation(), warnings, List.of(), found.anomaly());
-  }
-
   /** The method, for {@code explain}. */
-  public static String summary() {
+  static String summary() {
     return METHOD + ": " + SUMMARY;
   }
 
-  private WholeQueryAnswer decide() {
+  WholeQueryAnswer decide() {
     if (blocks.chain().orElse(null) instanceof ValueBlocks.Fault(int key, Anomaly anomaly)) {
       return fails(key, anomaly, List.of());
     }

@@ -19,7 +19,7 @@ public record WholeQueryAnswer(
     Optional<Derivation> derivation,
     List<String> warnings,
     List<Binding> binding,
-    Optional<Anomaly> anomaly) {
+    Optional<KeyFailure> anomaly) {
   WholeQueryAnswer(Outcome outcome, Optional<Derivation> derivation) {
     this(outcome, derivation, List.of(), List.of(), Optional.empty());
   }

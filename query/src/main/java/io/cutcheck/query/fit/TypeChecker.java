@@ -22,9 +22,6 @@ final class TypeChecker {
   private final RunSchema schema;
   private final NameCheck names;
 
-  /** The type of the first value of an operation. */
-  private ValueType stored;
-
   TypeChecker(RunSchema schema, String text) {
     this.schema = schema;
     this.names = new NameCheck(schema, text);
@@ -64,7 +61,11 @@ final class TypeChecker {
       case Expr.Comparison _ -> requireOperands(expr, INTEGER, scope);
       case Expr.InList list -> requireComparable(list.value(), list.literals(), scope);
       case Expr.Aggregate aggregate -> checkAggregate(aggregate, scope);
-      case Tabular.Row row -> checkRow(row, scope);
+      case Tabular.Row row -> checkNodes(row, scope);
+      case Tabular.NotLinearizable form -> {
+        requireOperands(form, BOOLEAN, scope);
+        new OperationTypes(this).check(form);
+      }
       case Tabular _ -> requireOperands(expr, BOOLEAN, scope);
       default -> {}
     }
@@ -75,21 +76,12 @@ final class TypeChecker {
     expr.children().forEach(operand -> require(operand, type, scope));
   }
 
-  private void checkRow(Tabular.Row row, ScopedName scope) {
-    for (Expr part : row.parts()) {
-      ValueType type = check(part, scope);
-      boolean isValue = row.values().contains(part);
-      if (type == BOOLEAN) {
+  private void checkNodes(Tabular.Row row, ScopedName scope) {
+    for (Expr part : Lists.flatMap(row.nodes(), Tabular.NodeExpr::values)) {
+      if (check(part, scope) == BOOLEAN) {
         throw new QueryError(
             "a %s is a string or an integer, but this is a boolean; write (1 if ... else 2)"
-                .formatted(isValue ? "value" : row.values().isEmpty() ? "node" : "key"),
-            part.span());
-      }
-      stored = isValue && stored == null ? type : stored;
-      if (isValue && type != stored) {
-        throw new QueryError(
-            "values are all integers or all strings, but this is %s and the first is %s"
-                .formatted(describe(type), describe(stored)),
+                .formatted(row.kind() == Tabular.RowKind.EDGE ? "node" : "key"),
             part.span());
       }
     }
@@ -166,7 +158,7 @@ final class TypeChecker {
         .formatted(Json.quote(map.name()), Json.quote(map.keyText(odd)));
   }
 
-  private static String describe(ValueType type) {
+  static String describe(ValueType type) {
     return switch (type) {
       case INTEGER -> "an integer";
       case BOOLEAN -> "a boolean";

@@ -164,6 +164,22 @@ public sealed interface Derivation {
   record Linearization(long[] writes) implements Derivation {}
 
   /**
+   * The keys with unique values are as in a {@link Linearization}. The operations of each other key
+   * take effect in this order, or where the order is missing the checker tries all schedules.
+   *
+   * @param operations each by its place among all, sorted by call, answer, name, key and arguments
+   */
+  record OperationOrders(long[] writes, int[] operations) implements Derivation {}
+
+  /**
+   * The engine tried all orders of the key's operations, and the checker tries them again.
+   *
+   * @param repeating whether they fail even if those without an answer may take effect many times
+   * @param anchor an operation such that what follows it fails alone, by its place; or -1
+   */
+  record OrdersSearched(boolean repeating, int anchor) implements Derivation {}
+
+  /**
    * Each of these events that answer is, or is before, the event that calls in the same place. No
    * order of the key's values allows all that.
    */

@@ -72,7 +72,7 @@ final class OneScheduleCheck {
     return false;
   }
 
-  private static int[] placesIn(Schedule schedule, Run run) {
+  static int[] placesIn(Schedule schedule, Run run) {
     int[] places = new int[run.events()];
     int[] next = IntStream.range(0, run.processes()).map(run::first).toArray();
     for (int turn = 0, place = 0; turn < schedule.turns(); turn++) {

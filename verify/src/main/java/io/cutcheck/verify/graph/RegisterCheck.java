@@ -1,8 +1,6 @@
 package io.cutcheck.verify.graph;
 
-import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Schedule;
-import io.cutcheck.query.Tabular;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.witness.EdgeSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -14,61 +12,51 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Settles claims about a {@code not linearizable}. All but {@link #isValid} need it to be valid.
- */
-public final class RegisterCheck {
+/** Settles claims about the registers whose values are unique. */
+final class RegisterCheck {
   private static final int STEPS_PER_OPERATION = 30;
 
   private final RegisterHistory history;
   private final SwapChains chains;
   private final CheckScope scope;
 
-  public RegisterCheck(Tabular.NotLinearizable form, CheckScope scope) {
+  RegisterCheck(Invocations operations, CheckScope scope) {
     this.scope = scope;
-    this.history = new RegisterHistory(form, scope);
+    this.history = new RegisterHistory(operations, scope.run());
     scope.meter().charge((long) STEPS_PER_OPERATION * (history.keys.size() + history.found.size()));
-    this.chains = history.isValid() ? new SwapChains(history) : null;
-  }
-
-  /** Whether the operations keep to the rules of the form. */
-  public boolean isValid() {
-    return history.isValid();
+    this.chains = new SwapChains(history);
   }
 
   /** Exact, whatever the derivation. */
-  public boolean passesInEverySchedule(Optional<Derivation> derivation) {
+  boolean passesInEverySchedule(Optional<Derivation> derivation) {
     return chains.broken.isEmpty()
         && !new LevelCheck(chains, levels(derivation), _ -> true, scope).anyScheduleFails();
   }
 
   /** Whether the derivation's order shows that each key passes in some schedule. */
-  public boolean isShownToPassInSome(Optional<Derivation> derivation) {
+  boolean isShownToPassInSome(Optional<Derivation> derivation) {
     return chains.broken.isEmpty()
         && new LevelCheck(chains, levels(derivation), _ -> true, scope).allowsSomeSchedule();
   }
 
   /** Whether the key fails in this faultless schedule, or without one in any. */
-  public boolean failsInSome(GraphNode name, Optional<Schedule> schedule) {
-    int key = history.key(name);
-    return key != RegisterHistory.NONE
-        && (chains.broken.get(key)
-            || schedule
-                .map(it -> OneScheduleCheck.fails(chains, key, it, scope.run()))
-                .orElseGet(
-                    () ->
-                        new LevelCheck(chains, levels(Optional.empty()), it -> it == key, scope)
-                            .anyScheduleFails()));
+  boolean failsInSome(int key, Optional<Schedule> schedule) {
+    return chains.broken.get(key)
+        || schedule
+            .map(it -> OneScheduleCheck.fails(chains, key, it, scope.run()))
+            .orElseGet(
+                () ->
+                    new LevelCheck(chains, levels(Optional.empty()), it -> it == key, scope)
+                        .anyScheduleFails());
   }
 
   /**
    * Whether the derivation's pairs, those of them that are in order, show that the key fails in
    * every schedule.
    */
-  public boolean isShownToFailInAll(GraphNode name, Optional<Derivation> derivation) {
-    int key = history.key(name);
-    if (key == RegisterHistory.NONE || chains.broken.get(key)) {
-      return key != RegisterHistory.NONE;
+  boolean isShownToFailInAll(int key, Optional<Derivation> derivation) {
+    if (chains.broken.get(key)) {
+      return true;
     }
     if (!(derivation.orElse(null)
         instanceof Derivation.AnsweredBefore(int[] answers, int[] calls))) {
@@ -110,7 +98,13 @@ public final class RegisterCheck {
 
   /** Without an order from the derivation, the chains come as they are first answered. */
   private int[] levels(Optional<Derivation> derivation) {
-    if (derivation.orElse(null) instanceof Derivation.Linearization(long[] writes)) {
+    long[] writes =
+        switch (derivation.orElse(null)) {
+          case Derivation.Linearization it -> it.writes();
+          case Derivation.OperationOrders it -> it.writes();
+          case null, default -> null;
+        };
+    if (writes != null) {
       Long2IntOpenHashMap places = new Long2IntOpenHashMap(writes.length);
       IntStream.range(0, writes.length).forEach(place -> places.put(writes[place], place));
       var ids = history.writeIds();

@@ -11,7 +11,7 @@ import { description, isExpected, kindOf, partlyConfirmed, verdictBadge, warning
 
 function sentences(verdict) {
   if (verdict.status === 'held' && !verdict.witness) return ['For each binding, every schedule passes a cut where this is true.'];
-  if (verdict.method === 'registers' && !verdict.reason && ['held', 'never_held', 'avoidable'].includes(verdict.status)) {
+  if (['registers', 'orders'].includes(verdict.method) && !verdict.reason && ['held', 'never_held', 'avoidable'].includes(verdict.status)) {
     return [verdict.witness ? `The key ${JSON.stringify(verdict.witness.key)} is not linearizable.`
       : `Each key is linearizable in ${verdict.status === 'avoidable' ? 'some' : 'every'} schedule.`];
   }

@@ -1,0 +1,26 @@
+package io.cutcheck.detect.history;
+
+import java.util.List;
+
+/**
+ * Why a key is not linearizable: the answer that no order gets past, and an order that gets there.
+ *
+ * @param length how many operations that order has
+ * @param last its last few
+ * @param held the state after it, in words
+ * @param blocked the operation that can't follow
+ */
+public record DeadEnd(int length, List<Taken> last, String held, Taken blocked) {
+  /**
+   * One operation.
+   *
+   * @param text its name and arguments
+   * @param call an event, or negative for the start
+   * @param answer an event, or negative if there is none
+   */
+  public record Taken(String name, String text, int call, int answer) {
+    static Taken of(Operations all, int row) {
+      return new Taken(all.shape(row).name(), all.describe(row), all.call(row), all.answer(row));
+    }
+  }
+}

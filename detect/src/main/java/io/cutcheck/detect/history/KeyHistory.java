@@ -1,0 +1,30 @@
+package io.cutcheck.detect.history;
+
+/**
+ * One key's operations, and which of them each <em>requires</em> to have taken effect before it.
+ * Only answered ones are required. They come first, in about the order of their answers. An
+ * operation requires all those before its {@code from}, none from its {@code to} on, and between
+ * them those that the test names. In one schedule the two are equal.
+ *
+ * @param rows by operation, its row in {@code all}
+ * @param forAllSchedules whether it requires all that some schedule answers before its call. Two
+ *     operations that only look may then require each other
+ */
+public record KeyHistory(
+    Operations all,
+    int[] rows,
+    int answered,
+    int[] from,
+    int[] to,
+    Requirement between,
+    boolean forAllSchedules) {
+  /** Whether an operation requires an answered one. */
+  @FunctionalInterface
+  public interface Requirement {
+    boolean requires(int operation, int answered);
+  }
+
+  boolean requires(int operation, int other) {
+    return other < from[operation] || other < to[operation] && between.requires(operation, other);
+  }
+}
