@@ -85,6 +85,11 @@ public sealed interface Tabular extends Expr {
           span);
     }
 
+    /** Whether it is a swap that may also find the value which it stores. */
+    public boolean ensures() {
+      return name.equals("ensure");
+    }
+
     /** Its parts, and then the process's name and the number of each of its states. */
     public List<Expr> columns() {
       List<Expr> columns = new ArrayList<>(parts());

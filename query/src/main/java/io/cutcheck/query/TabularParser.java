@@ -18,6 +18,7 @@ final class TabularParser {
           "write",
           "swap",
           "read",
+          "ensure",
           "differs",
           "append",
           "enqueue",
@@ -38,6 +39,8 @@ final class TabularParser {
           "swap(key, old, value, call, answer)",
           "read",
           "read(key, value, call, answer)",
+          "ensure",
+          "ensure(key, old, value, call, answer)",
           "differs",
           "differs(key, value, call, answer)",
           "append",
@@ -242,7 +245,9 @@ final class TabularParser {
     String name =
         tokens.next().text() + (isStep ? tokens.next().text() + tokens.next().text() : "");
     var kind =
-        isStep ? Tabular.RowKind.STEP : Tabular.RowKind.valueOf(name.toUpperCase(Locale.ROOT));
+        isStep
+            ? Tabular.RowKind.STEP
+            : Tabular.RowKind.valueOf(name.replace("ensure", "swap").toUpperCase(Locale.ROOT));
     int left = tokens.commasInside(tokens.position());
     int least =
         isStep || kind == Tabular.RowKind.DEQUEUE ? 0 : kind == Tabular.RowKind.SWAP ? 2 : 1;

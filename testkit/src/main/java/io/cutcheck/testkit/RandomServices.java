@@ -159,6 +159,12 @@ public final class RandomServices {
                   variable,
                   operation.replaceAll(".*\\.(?=\\w+\\(@)|\\(@.*", ""),
                   isPlain ? "" : " for c in history(e) if seq(c) == e.began");
+      if (random.chance(.2) && start.startsWith("swap")) {
+        start = start.replace("swap", "ensure");
+      } else if (random.chance(.2) && operation.equals("write(@, e.text")) {
+        start =
+            start.replace("write", random.of("swap", "ensure")).replace("e.text", "'a', e.text");
+      }
       String answer = random.chance(.93) ? ", e" : random.chance(.85) ? "" : ", prev(e)";
       for (int copies = random.chance(.1) ? 2 : 1; copies > 0; copies--) {
         generators.add(

@@ -45,7 +45,10 @@ record ReferenceOperation(
   Object effect(Object held, Model model, ReferenceEvaluator evaluator) {
     return switch (kind) {
       case WRITE -> arguments.getFirst();
-      case SWAP, READ -> held.equals(arguments.getFirst()) ? arguments.getLast() : null;
+      case SWAP, READ ->
+          held.equals(arguments.getFirst()) || name.equals("ensure") && arguments.contains(held)
+              ? arguments.getLast()
+              : null;
       case DIFFERS -> held.equals(arguments.getFirst()) ? null : held;
       case APPEND -> held + (String) arguments.getFirst();
       case ENQUEUE, DEQUEUE -> onQueue(new ArrayList<>((List<?>) held));

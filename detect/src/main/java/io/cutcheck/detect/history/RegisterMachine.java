@@ -18,17 +18,23 @@ final class RegisterMachine implements Machine {
   // By operation. One that must not find a state has the complement of the next.
   private final int[] finds;
   private final int[] stores;
+  private final boolean[] ensures;
 
   RegisterMachine(Operations all, int[] operations) {
     this.all = all;
     this.sample = operations[0];
     this.finds = new int[operations.length];
     this.stores = new int[operations.length];
+    this.ensures = new boolean[operations.length];
     stateOf(0);
     for (int at = 0; at < operations.length; at++) {
       RowKind kind = all.kind(operations[at]);
       int state = kind == RowKind.WRITE ? ANY : stateOf(all.argument(operations[at], 0));
       finds[at] = kind == RowKind.DIFFERS ? ~(state + 1) : state;
+      ensures[at] = kind == RowKind.SWAP && all.shape(operations[at]).ensures();
+      if (ensures[at]) {
+        stateOf(all.value(operations[at]));
+      }
     }
     for (int at = 0; at < operations.length; at++) {
       RowKind kind = all.kind(operations[at]);
@@ -57,7 +63,10 @@ final class RegisterMachine implements Machine {
   @Override
   public long after(long state, int operation) {
     int wanted = finds[operation];
-    boolean fits = wanted >= 0 ? state == wanted : state != ~wanted - 1;
+    boolean fits =
+        wanted >= 0
+            ? state == wanted || state == stores[operation] && ensures[operation]
+            : state != ~wanted - 1;
     return !fits ? REFUSED : stores[operation] == ANY ? state : stores[operation];
   }
 
@@ -78,7 +87,7 @@ final class RegisterMachine implements Machine {
 
   @Override
   public Object effectOf(int operation) {
-    return List.of(finds[operation], stores[operation]);
+    return List.of(finds[operation], stores[operation], ensures[operation]);
   }
 
   @Override

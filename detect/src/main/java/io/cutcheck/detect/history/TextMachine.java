@@ -4,6 +4,7 @@ import io.cutcheck.query.Json;
 import io.cutcheck.query.Surrogates;
 import io.cutcheck.query.Tabular.RowKind;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ final class TextMachine implements Machine {
   private final String[] texts;
   private final long[] finds;
   private final long[] stores;
+  private final BitSet ensures = new BitSet();
 
   TextMachine(Operations all, int[] operations) {
     this.kinds = IntStream.of(operations).mapToObj(all::kind).toArray(RowKind[]::new);
@@ -28,10 +30,15 @@ final class TextMachine implements Machine {
         IntStream.of(operations)
             .mapToObj(it -> all.texts.apply(all.argument(it, 0)))
             .toArray(String[]::new);
+    IntStream.range(0, operations.length)
+        .filter(at -> all.shape(operations[at]).ensures())
+        .forEach(ensures::set);
     this.sought =
-        Stream.concat(
+        Stream.of(
                 Stream.of(""),
-                IntStream.range(0, texts.length).filter(this::seeks).mapToObj(at -> texts[at]))
+                IntStream.range(0, texts.length).filter(this::seeks).mapToObj(at -> texts[at]),
+                ensures.stream().mapToObj(at -> all.texts.apply(all.value(operations[at]))))
+            .flatMap(it -> it)
             .distinct()
             .sorted()
             .toArray(String[]::new);
@@ -78,7 +85,10 @@ final class TextMachine implements Machine {
   public long after(long state, int operation) {
     return switch (kinds[operation]) {
       case WRITE -> stores[operation];
-      case SWAP -> state == finds[operation] ? stores[operation] : REFUSED;
+      case SWAP ->
+          state == finds[operation] || state == stores[operation] && ensures.get(operation)
+              ? stores[operation]
+              : REFUSED;
       case READ -> state == finds[operation] ? state : REFUSED;
       case DIFFERS -> state == finds[operation] ? REFUSED : state;
       default -> state == OTHER ? OTHER : appended(state, texts[operation]);
@@ -115,7 +125,7 @@ final class TextMachine implements Machine {
   public Object effectOf(int operation) {
     return kinds[operation] == RowKind.APPEND
         ? texts[operation]
-        : List.of(kinds[operation], finds[operation], stores[operation]);
+        : List.of(kinds[operation], finds[operation], stores[operation], ensures.get(operation));
   }
 
   @Override

@@ -23,6 +23,13 @@ public record Invocation(Tabular.Row shape, int key, long[] arguments, int call,
     return arguments[arguments.length - 1];
   }
 
+  /**
+   * The second value that an operation of a register may find. Most have only their first argument.
+   */
+  long alsoFinds() {
+    return arguments[shape.ensures() ? 1 : 0];
+  }
+
   public boolean stores() {
     return kind() == Tabular.RowKind.WRITE || kind() == Tabular.RowKind.SWAP;
   }

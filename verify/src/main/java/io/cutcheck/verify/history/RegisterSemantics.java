@@ -14,6 +14,7 @@ final class RegisterSemantics implements Semantics {
     for (Invocation operation : operations) {
       if (operation.kind() != RowKind.WRITE) {
         sought.add(operation.arguments()[0]);
+        sought.add(operation.alsoFinds());
       }
     }
   }
@@ -29,7 +30,9 @@ final class RegisterSemantics implements Semantics {
 
   @Override
   public Object apply(Invocation operation, Object state) {
-    boolean isFound = state instanceof Long value && value == operation.arguments()[0];
+    boolean isFound =
+        state instanceof Long value
+            && (value == operation.arguments()[0] || value == operation.alsoFinds());
     if (operation.kind() != RowKind.WRITE && isFound == (operation.kind() == RowKind.DIFFERS)) {
       return null;
     }

@@ -26,6 +26,7 @@ final class TextSemantics implements Semantics {
       }
       if (operation.kind() != RowKind.WRITE && operation.kind() != RowKind.APPEND) {
         sought.add(texts.get(operation.arguments()[0]));
+        sought.add(texts.get(operation.alsoFinds()));
       }
     }
   }
@@ -46,7 +47,8 @@ final class TextSemantics implements Semantics {
     if (operation.kind() == RowKind.APPEND) {
       return state instanceof String text ? holding(text + first) : state;
     } else if (operation.kind() != RowKind.WRITE
-        && first.equals(state) == (operation.kind() == RowKind.DIFFERS)) {
+        && (first.equals(state) || texts.get(operation.alsoFinds()).equals(state))
+            == (operation.kind() == RowKind.DIFFERS)) {
       return null;
     }
     return operation.stores() ? holding(texts.get(operation.value())) : state;
