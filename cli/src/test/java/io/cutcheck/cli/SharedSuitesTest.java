@@ -485,6 +485,36 @@ class SharedSuitesTest {
     theDeadlockSuitesPassOnlyWhatTheyCanSee(0, log.toString(), run);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "60, 140, 0, 0",
+    "60, 141, 0, 1",
+    "-10, 210, 0, 1",
+    "60, 140, 50, 0",
+    "60, 140, 70, 1"
+  })
+  void theMoneySuiteTakesAMapOfAccounts(int left, int right, int floor, int code, @TempDir Path run)
+      throws IOException {
+    Files.writeString(
+        run.resolve("bank.jsonl"),
+        "{'init':{'accounts':{'a':100,'b':100}}}\n{'set':{'accounts':{'a':%d,'b':%d}}}\n{'end':1}\n"
+            .formatted(left, right)
+            .replace('\'', '"'));
+    Ran checked =
+        cutcheck(
+            "check",
+            run,
+            "--strict",
+            "--suite",
+            SUITES.resolve("money.toml"),
+            "--param=money_balance=-",
+            "--param=money_accounts=accounts",
+            "--param=money_floor=" + floor,
+            "--only=*_conserved",
+            "--only=*_overdraft");
+    assertThat(checked.exit()).as(checked.out() + checked.err()).isEqualTo(code);
+  }
+
   @Test
   void aLongRunOfOrderedClientsPassesTheRegisterSuite(@TempDir Path run) throws IOException {
     var logs = new HashMap<String, StringBuilder>();

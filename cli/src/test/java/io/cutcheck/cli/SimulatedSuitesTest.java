@@ -36,6 +36,12 @@ class SimulatedSuitesTest {
 
   @ParameterizedTest
   @EnumSource
+  void registersWithRetries(RetrySimulator.RetryBug bug) throws Exception {
+    compare(bug, it -> new RetrySimulator(it, bug).play(), "register");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void commitment(CommitSimulator.CommitBug bug) throws Exception {
     compare(bug, it -> new CommitSimulator(it, bug).play(), "two-phase-commit");
   }
