@@ -14,11 +14,11 @@ Those words are also the key under which a batch counts the fingerprints beyond 
 
 ## Fix
 
-Open. Word the cause otherwise. A fix must tell the two keys apart, and stored nights have the plain words for the overflow.
+Stored nights have the plain words for the overflow, so it is the cause that changes: its key is put in quotes, as a blank one already was. So is a value that begins with a quote, or the two would share a key.
 
 ## Test
 
-`open-bugs/cause-other-reasons-is-never-open`, which is expected to fail.
+`CauseTest.noValueIsTakenForABatchsOverflow`. The reproduction on a real node exited with 1 before the fix, and with 0 after it.
 
 ## Cost
 

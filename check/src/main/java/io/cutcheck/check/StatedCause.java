@@ -92,9 +92,14 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
       case INTEGER -> evaluator.keyText(item.value(), names);
       case STRING -> {
         String text = evaluator.keyText(item.value(), names);
-        yield quoted || text.isBlank() ? Json.quote(text) : text;
+        yield quoted || needsQuotes(text) ? Json.quote(text) : text;
       }
     };
+  }
+
+  /** Bare, it would look like no key, like a batch's overflow, or like one of those in quotes. */
+  private static boolean needsQuotes(String text) {
+    return text.isBlank() || Cause.OTHER_REASONS.equals(text) || text.startsWith("\"");
   }
 
   /** Two long values that begin alike stay two keys. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.query.Cause;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Json;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
@@ -103,6 +104,13 @@ class CauseTest {
             first("possibly any(p.stale and ended for p in procs(\"n1\")) and false", "p.rolle"));
     assertThat(passed.status()).isEqualTo(Status.NEVER_HELD);
     assertThat(passed.warnings()).isEmpty();
+  }
+
+  @Test
+  void noValueIsTakenForABatchsOverflow() throws SuiteError {
+    String plain = keyOf(check(RUN, first("possibly ended", Json.quote(Cause.OTHER_REASONS))));
+    String quoted = keyOf(check(RUN, first("possibly ended", Json.quote(plain))));
+    assertThat(plain).contains(Cause.OTHER_REASONS).isNotIn(Cause.OTHER_REASONS, quoted);
   }
 
   @Test

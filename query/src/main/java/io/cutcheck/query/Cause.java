@@ -16,6 +16,9 @@ public record Cause(String written, List<Reading> readings) {
   /** The key of a verdict's details under which its value lies, as a text. */
   public static final String DETAIL = "cause";
 
+  /** The key under which a batch counts the fingerprints beyond its limit. No cause has it. */
+  public static final String OTHER_REASONS = "other reasons";
+
   private static final int MOST_BINDERS = 16;
 
   /**
