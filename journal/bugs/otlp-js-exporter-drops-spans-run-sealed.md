@@ -26,8 +26,10 @@ The listener seals only if the spans of each instance number what its SDK's `ote
 
 The variables for Java, Python and Go were not tried with those SDKs. A wrong one costs a doubt, and no false pass.
 
-Not chosen: only a larger batch, which moves the limit and does nothing for the simple processor. And asking a count of files: Tempo and Jaeger have none, so every such import would have to accept the doubt.
-A file from which an SDK has dropped root spans is therefore still sealed.
+Not chosen: only a larger batch, which moves the limit and does nothing for the simple processor.
+
+Files were at first exempt, since Tempo and Jaeger have no count. But a file from which root spans were dropped is byte for byte that of a shorter run, so no importer can seal the one and not the other.
+Now one rule holds for all inputs: the count comes from a listener, from metrics in JSON beside the traces, or from the folder that a listener has left. A failure still exits with 1 and a plain pass with 0. Only a pass under `--strict` needs the count, or `--accept uncounted-spans`.
 
 ## Test
 
@@ -35,4 +37,4 @@ A file from which an SDK has dropped root spans is therefore still sealed.
 
 ## Cost
 
-With an SDK that sends no count, `check --strict` of a listener's run exits 2 until the import has `--accept uncounted-spans`.
+With an SDK that sends no count, `check --strict` of a passing run exits 2 until the import has `--accept uncounted-spans`.

@@ -140,7 +140,10 @@ class CoarseClockTest {
   private Path imported(String name, List<TimedSpan> spans, String accepted) throws Exception {
     Path file = Files.writeString(scratch.resolve(name + ".json"), exportsOf(spans));
     Path run = scratch.resolve(name);
-    assertThat(cutcheck("import", "otlp", file, "--out", run, "--accept", accepted).exit())
+    assertThat(
+            cutcheck(
+                    "import", "otlp", file, "--out", run, "--accept", accepted + ",uncounted-spans")
+                .exit())
         .isZero();
     return run;
   }

@@ -107,7 +107,8 @@ class ImportCommandTest {
               {"traceId":"1","spanId":"2","name":"charge card","startTimeUnixNano":"1","endTimeUnixNano":"2"}]}]}]}
             """);
     Path run = scratch.resolve("run");
-    assertThat(cutcheck("import", "otlp", file, "--out", run).err()).contains("order assumed");
+    assertThat(cutcheck("import", "otlp", file, "--accept", "uncounted-spans", "--out", run).err())
+        .contains("order assumed");
     assertThat(
             cutcheck(
                     "check",

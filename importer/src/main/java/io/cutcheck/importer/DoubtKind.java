@@ -8,7 +8,7 @@ public enum DoubtKind {
   LOST_EVENTS,
   /** A span names a caller or a link that is not in the input, and may be no part of the test. */
   ABSENT_CALLERS,
-  /** Nothing shows that all the spans of a service have reached the listener. */
+  /** Nothing shows that all the spans of a service are in the input. */
   UNCOUNTED_SPANS,
   GUESSED_ORDER,
   ODD_TIMES,

@@ -25,18 +25,19 @@ final class OtlpDecoder {
   private final OtlpProtobufDecoder protobuf;
   private final OtlpJsonDecoder json;
 
-  private OtlpDecoder(String source, OtlpLimits limits, ImportDoubts doubts) {
+  private OtlpDecoder(String source, OtlpLimits limits, SpanCounts counts, ImportDoubts doubts) {
     this.source = source;
     this.doubts = doubts;
     decompressor = new Decompressor(source, limits.bytes());
     spans = new SpanReader(source, doubts);
     protobuf = new OtlpProtobufDecoder(source, limits, spans);
-    json = new OtlpJsonDecoder(source, limits, spans, new SpanCounts(), doubts);
+    json = new OtlpJsonDecoder(source, limits, spans, counts, doubts);
   }
 
-  static List<OtlpSpan> decode(String source, byte[] input, OtlpLimits limits, ImportDoubts doubts)
+  static List<OtlpSpan> decode(
+      String source, byte[] input, OtlpLimits limits, SpanCounts counts, ImportDoubts doubts)
       throws ImportException, IOException {
-    OtlpDecoder decoder = new OtlpDecoder(source, limits, doubts);
+    OtlpDecoder decoder = new OtlpDecoder(source, limits, counts, doubts);
     byte[] bytes = decoder.decompressor.decompress(input);
     // No request is so long that its length would start with a line feed.
     if (bytes.length > 0

@@ -42,12 +42,12 @@ public final class OtlpImporter {
   }
 
   /** Adds a file of exports, which may be one that a listener has left. */
-  public void add(Path file) throws ImportException, IOException {
+  public synchronized void add(Path file) throws ImportException, IOException {
     switch (file.getFileName().toString()) {
       case SavedExports.LOSS -> recordLoss(Files.readString(file));
       case SavedExports.UNFINISHED -> recordLoss("the listener could not save an export");
       case SavedExports.LISTENING -> recordLoss("the listener died before the end of the run");
-      case SavedExports.UNCOUNTED -> doubtUncounted("its services");
+      case SavedExports.COUNTS -> counts.restore(file.toString(), Files.readAllBytes(file));
       default -> add(file.toString(), Files.readAllBytes(file));
     }
   }
@@ -65,7 +65,7 @@ public final class OtlpImporter {
       throws ImportException, IOException {
     ImportDoubts doubts = new ImportDoubts();
     List<OtlpSpan> added =
-        spans.newAmong(source, OtlpDecoder.decode(source, export, limits, doubts));
+        spans.newAmong(source, OtlpDecoder.decode(source, export, limits, counts, doubts));
     keep(source, export, added, !doubts.warnings().isEmpty());
     inputDoubts.addAll(doubts);
   }
@@ -104,17 +104,11 @@ public final class OtlpImporter {
     spans.addAll(added);
   }
 
-  /** Says that no more exports will come. The run is sealed only if each SDK's count is met. */
+  /** Says that no more exports will come. */
   public synchronized void endListening() {
-    counts.shortfall(spans.all()).ifPresent(this::recordLoss);
-    List<String> uncounted = counts.uncounted(spans.all());
-    if (!uncounted.isEmpty()) {
-      doubtUncounted(
-          "%.128s%s".formatted(uncounted.getFirst(), uncounted.size() == 1 ? "" : " and others"));
-    }
     try {
       if (saved != null && !unmarked) {
-        saved.endListening(uncounted.isEmpty());
+        saved.endListening(counts);
       }
     } catch (IOException _) {
       // The folder then passes for incomplete, which does no harm to the run.
@@ -131,7 +125,7 @@ public final class OtlpImporter {
 
   /** Remembers another reason why the run lacks spans. */
   public synchronized void recordLoss(String why) {
-    doubtLoss(why);
+    doubtLoss(why, inputDoubts);
     saveLoss(why);
   }
 
@@ -142,24 +136,32 @@ public final class OtlpImporter {
       }
     } catch (IOException e) {
       unmarked = true;
-      doubtLoss(saved.folder() + " could not be marked as incomplete: " + e.getMessage());
+      doubtLoss(
+          saved.folder() + " could not be marked as incomplete: " + e.getMessage(), inputDoubts);
     }
   }
 
-  private synchronized void doubtUncounted(String processes) {
-    inputDoubts.add(
-        DoubtKind.UNCOUNTED_SPANS,
-        ("an SDK can drop spans in silence, and the listener has no final count from %s, so the run"
-                + " is not sealed; export the SDK's metric %s too, or give --accept %s")
-            .formatted(processes, SpanCounts.METRIC, DoubtKind.UNCOUNTED_SPANS));
+  private void holdAgainstCounts(ImportDoubts doubts) {
+    counts.shortfall(spans.all()).ifPresent(why -> doubtLoss(why, doubts));
+    List<String> uncounted = counts.uncounted(spans.all());
+    if (!uncounted.isEmpty()) {
+      doubts.add(
+          DoubtKind.UNCOUNTED_SPANS,
+          ("an SDK can drop spans in silence, and the input has no final count from %.128s%s, so"
+                  + " the run is not sealed; export the SDK's metric %s too, or give --accept %s")
+              .formatted(
+                  uncounted.getFirst(),
+                  uncounted.size() == 1 ? "" : " and others",
+                  SpanCounts.METRIC,
+                  DoubtKind.UNCOUNTED_SPANS));
+    }
   }
 
-  private void doubtLoss(String why) {
-    inputDoubts.add(
-        DoubtKind.LOST_EVENTS, "spans may be missing, so the run is not sealed: " + why);
+  private static void doubtLoss(String why, ImportDoubts doubts) {
+    doubts.add(DoubtKind.LOST_EVENTS, "spans may be missing, so the run is not sealed: " + why);
   }
 
-  /** Makes a run of the spans that have been added. */
+  /** Makes a run of the spans that have been added, sealed only if each SDK's count is met. */
   public synchronized ImportResult finish(ImportOptions options, TimestampUnit unit)
       throws ImportException, IOException {
     if (spans.all().isEmpty()) {
@@ -177,6 +179,7 @@ public final class OtlpImporter {
               + firstRefusal);
     }
     doubts.addAll(inputDoubts);
+    holdAgainstCounts(doubts);
     List<String> notes = new ArrayList<>();
     RunBuilder run = SpanRun.of(spans.all(), unit, options.accepted(), doubts, notes);
     ImportResult.ImportedRun imported = run.finish("otlp", options, notes);

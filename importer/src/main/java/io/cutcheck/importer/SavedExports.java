@@ -25,8 +25,8 @@ public final class SavedExports {
   /** Is there from the start, until the listener has ended in good order. */
   static final String LISTENING = "listener-has-not-ended";
 
-  /** Is there from the start, until the SDKs' counts have shown that no span is missing. */
-  static final String UNCOUNTED = "spans-are-not-counted";
+  /** How many spans each SDK has said that it started, once the listener has ended. */
+  static final String COUNTS = "spans-started.properties";
 
   private final Path folder;
   private int count;
@@ -44,7 +44,6 @@ public final class SavedExports {
       Path folder = place.resolve(own.getFileName() + ".exports" + (taken == 0 ? "" : taken + 1));
       try {
         Files.createFile(Files.createDirectory(folder).resolve(LISTENING));
-        Files.createFile(folder.resolve(UNCOUNTED));
         return new SavedExports(folder);
       } catch (FileAlreadyExistsException _) {
         // It has the spans of an earlier import that failed.
@@ -70,10 +69,8 @@ public final class SavedExports {
     write(LOSS, why.getBytes(UTF_8));
   }
 
-  synchronized void endListening(boolean isCounted) throws IOException {
-    if (isCounted) {
-      Files.delete(folder.resolve(UNCOUNTED));
-    }
+  synchronized void endListening(SpanCounts counts) throws IOException {
+    write(COUNTS, counts.saved());
     Files.delete(folder.resolve(LISTENING));
   }
 

@@ -5,11 +5,15 @@ import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.resource.v1.Resource;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -28,6 +32,9 @@ final class SpanCounts {
 
   private final Map<Series, Long> started = new HashMap<>();
 
+  /** What a listener has saved, by process. It includes the files that the listener was given. */
+  private final Map<String, Long> restored = new HashMap<>();
+
   void add(Resource resource, Metric metric) throws ImportException {
     if (!METRIC.equals(metric.getName())) {
       return;
@@ -44,6 +51,27 @@ final class SpanCounts {
           new Series(process, List.of(about, labels), point.getStartTimeUnixNano()),
           point.hasAsDouble() ? (long) point.getAsDouble() : point.getAsInt(),
           Math::max);
+    }
+  }
+
+  byte[] saved() throws IOException {
+    var totals = new Properties();
+    byProcess().forEach((process, count) -> totals.setProperty(process, count.toString()));
+    var bytes = new ByteArrayOutputStream();
+    totals.store(bytes, METRIC);
+    return bytes.toByteArray();
+  }
+
+  /** Takes in what was {@link #saved}. */
+  void restore(String source, byte[] saved) throws ImportException, IOException {
+    var totals = new Properties();
+    try {
+      totals.load(new ByteArrayInputStream(saved));
+      for (String process : totals.stringPropertyNames()) {
+        restored.merge(process, Long.parseLong(totals.getProperty(process)), Math::max);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new ImportException(source + ": not a listener's counts of spans: " + e.getMessage());
     }
   }
 
@@ -72,6 +100,7 @@ final class SpanCounts {
   private Map<String, Long> byProcess() {
     var counts = new TreeMap<String, Long>();
     started.forEach((series, count) -> counts.merge(series.process(), count, Long::sum));
+    restored.forEach((process, count) -> counts.merge(process, count, Math::max));
     return counts;
   }
 

@@ -70,7 +70,7 @@ class OtlpDecoderTest {
   }
 
   private static List<OtlpSpan> decode(byte[] input) throws Exception {
-    return OtlpDecoder.decode("in", input, LIMIT, new ImportDoubts());
+    return OtlpDecoder.decode("in", input, LIMIT, new SpanCounts(), new ImportDoubts());
   }
 
   private static byte[] protobuf(String name) {

@@ -14,8 +14,8 @@ import io.cutcheck.trace.StoredDoubts;
 import io.cutcheck.trace.Trace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,7 +121,9 @@ class OtlpDoubtsTest {
     OtlpImporter importer = new OtlpImporter();
     importer.add("t.json", input.getBytes(UTF_8));
     ImportResult imported =
-        importer.finish(new ImportOptions(List.of(), Set.of(kind)), TimestampUnit.MS);
+        importer.finish(
+            new ImportOptions(List.of(), EnumSet.of(kind, DoubtKind.UNCOUNTED_SPANS)),
+            TimestampUnit.MS);
     assertThat(trace(imported).warnings().isEmpty()).isEqualTo(kind != DoubtKind.LOST_EVENTS);
     assertThat(imported.notes().stream().anyMatch(note -> note.startsWith("accepted (" + kind)))
         .isEqualTo(kind != DoubtKind.LOST_EVENTS);
@@ -151,7 +153,8 @@ class OtlpDoubtsTest {
     OtlpImporter importer = new OtlpImporter();
     importer.add(Files.writeString(folder.resolve("a.json"), SOUND));
     importer.add(Files.writeString(folder.resolve("b.json"), blank));
-    assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS)).sealed()).isFalse();
+    assertThat(trace(importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS)).sealed())
+        .isFalse();
   }
 
   @Test
@@ -159,7 +162,8 @@ class OtlpDoubtsTest {
     OtlpImporter importer = new OtlpImporter();
     importer.add(Files.writeString(folder.resolve("a.json"), SOUND));
     importer.add(Files.writeString(folder.resolve("b.json"), "{\"resourceMetrics\":[{}]}"));
-    assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS)).sealed()).isTrue();
+    assertThat(trace(importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS)).sealed())
+        .isTrue();
   }
 
   @Test
@@ -200,11 +204,14 @@ class OtlpDoubtsTest {
             "a", "", "1", 1_800_000_000_009_950_001L, 1_800_000_000_020_000_000L, "");
     OtlpImporter importer = new OtlpImporter();
     importer.add("t.json", export("web", span).getBytes(UTF_8));
-    ImportResult inMillis = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult inMillis = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(inMillis.runs().getFirst().logs().get("web@1.jsonl"))
         .contains("\"ts\":1800000000009.950001,", "\"ts\":1800000000020,");
     assertThat(inMillis.notes()).anyMatch(note -> note.startsWith("ts is in milliseconds"));
-    assertThat(trace(importer.finish(ImportOptions.NONE, TimestampUnit.NS)).timestamps().floorOf(0))
+    assertThat(
+            trace(importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.NS))
+                .timestamps()
+                .floorOf(0))
         .isEqualTo(1_800_000_000_009_950_001L);
   }
 
@@ -252,9 +259,18 @@ class OtlpDoubtsTest {
         pair("type", "string", '"' + type + '"') + "," + pair("success", "bool", "false"));
   }
 
+  /** Counts the one span of a sound input. */
   private static String startedSpans(String result) {
+    String service =
+        pair("service.name", "string", "\"web\"")
+            + ","
+            + pair("service.instance.id", "string", "\"1\"");
     return counter(
-        "otel.sdk.span.started", pair("otel.span.sampling_result", "string", '"' + result + '"'));
+            "otel.sdk.span.started",
+            pair("otel.span.sampling_result", "string", '"' + result + '"'))
+        .replace("442", "1")
+        .replace(
+            "{\"scopeMetrics", "{\"resource\":{\"attributes\":[" + service + "]},\"scopeMetrics");
   }
 
   private static String counter(String name, String attributes) {

@@ -12,11 +12,16 @@ import io.cutcheck.trace.Variable;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import io.opentelemetry.proto.trace.v1.Span;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OtlpImporterTest {
+  /** These inputs have no counts, which are the subject of {@link SpanCountsTest}. */
+  static final ImportOptions VOUCHED_FOR =
+      new ImportOptions(List.of(), Set.of(DoubtKind.UNCOUNTED_SPANS));
+
   private static final String CALL = span("c1", "", "\"SPAN_KIND_CLIENT\"", 1_000, 1_100, "");
 
   @Test
@@ -216,7 +221,7 @@ class OtlpImporterTest {
     importer.add("a retry", first);
 
     assertThatThrownBy(() -> importer.add("second", second)).hasMessageContaining("fill the heap");
-    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+    assertThat(importer.finish(VOUCHED_FOR, TimestampUnit.MS).runs().getFirst().events())
         .isEqualTo(3);
   }
 
@@ -290,9 +295,7 @@ class OtlpImporterTest {
         .addSpans(span.setDroppedEventsCount(1));
     var importer = new OtlpImporter();
     importer.add("t.bin", request.build().toByteArray());
-    assertThat(
-            ShiVizImporterTest.trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS))
-                .sealed())
+    assertThat(ShiVizImporterTest.trace(importer.finish(VOUCHED_FOR, TimestampUnit.MS)).sealed())
         .isFalse();
   }
 
@@ -315,7 +318,7 @@ class OtlpImporterTest {
       importer.add("t.json", export("s" + id, span(id, "", "1", 1, 2, more)).getBytes(ISO_8859_1));
     }
     Variable city =
-        ShiVizImporterTest.trace(importer.finish(ImportOptions.NONE, TimestampUnit.MS))
+        ShiVizImporterTest.trace(importer.finish(VOUCHED_FOR, TimestampUnit.MS))
             .variables()
             .get("c");
     assertThat(city.valueAt(0, 1)).isNotEqualTo(city.valueAt(1, 1));
@@ -408,6 +411,6 @@ class OtlpImporterTest {
   static ImportResult read(String text) throws Exception {
     OtlpImporter importer = new OtlpImporter();
     importer.add("t.json", text.getBytes(UTF_8));
-    return importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    return importer.finish(VOUCHED_FOR, TimestampUnit.MS);
   }
 }

@@ -74,6 +74,7 @@ class OtlpProducersTest {
                       "in",
                       file.array(),
                       new OtlpLimits(2 * plain.length - 1, 999),
+                      new SpanCounts(),
                       new ImportDoubts()))
           .hasMessageContaining("when decompressed");
       file.putInt(Integer.BYTES + part.length, part.length + 1);
@@ -194,7 +195,8 @@ class OtlpProducersTest {
 
   private static List<OtlpSpan> decode(byte[] input) throws Exception {
     ImportDoubts doubts = new ImportDoubts();
-    List<OtlpSpan> spans = OtlpDecoder.decode("in", input, OtlpLimits.FILE, doubts);
+    List<OtlpSpan> spans =
+        OtlpDecoder.decode("in", input, OtlpLimits.FILE, new SpanCounts(), doubts);
     assertThat(doubts.warnings()).isEmpty();
     return spans;
   }

@@ -69,7 +69,7 @@ class OtlpReceiverTest {
       assertThat(db.forceFlush().join(1, MINUTES).isSuccess()).isTrue();
     }
     Map<String, String> logs =
-        importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().logs();
+        importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS).runs().getFirst().logs();
     assertThat(logs).containsOnlyKeys("db.jsonl", "web.jsonl");
     assertThat(logs.get("db.jsonl"))
         .containsSubsequence(
@@ -95,7 +95,7 @@ class OtlpReceiverTest {
       assertThat(post(receiver, "/v1/traces", "text/plain", good)).isEqualTo(400);
       assertThat(post(receiver, "/traces", "application/json", good)).isEqualTo(404);
     }
-    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult imported = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("3 exports were refused"));
   }
@@ -109,7 +109,7 @@ class OtlpReceiverTest {
       assertThat(post(receiver, "/v1/metrics", "application/json", metrics)).isEqualTo(200);
     }
 
-    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult imported = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(ShiVizImporterTest.trace(imported).sealed()).isEqualTo(!dropped);
   }
 
@@ -129,7 +129,7 @@ class OtlpReceiverTest {
     importer.add("spans", ONE_SPAN.getBytes(UTF_8));
     importer.addMetrics("metrics", metrics.build().toByteArray());
 
-    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult imported = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();
   }
 
@@ -259,7 +259,7 @@ class OtlpReceiverTest {
       socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
       socket.getOutputStream().write("POST /v1/traces HTTP/1.1\r\nHo".getBytes(UTF_8));
     }
-    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).warnings())
+    assertThat(importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS).warnings())
         .anyMatch(text -> text.contains("still arriving"));
   }
 
@@ -276,7 +276,12 @@ class OtlpReceiverTest {
         }
       }
     }
-    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+    assertThat(
+            importer
+                .finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS)
+                .runs()
+                .getFirst()
+                .events())
         .isEqualTo(2 * exports);
   }
 
@@ -294,7 +299,12 @@ class OtlpReceiverTest {
         var socket = new Socket("127.0.0.1", receiver.endpoint().getPort())) {
       socket.getOutputStream().write(all.toString().getBytes(UTF_8));
     }
-    assertThat(importer.finish(ImportOptions.NONE, TimestampUnit.MS).runs().getFirst().events())
+    assertThat(
+            importer
+                .finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS)
+                .runs()
+                .getFirst()
+                .events())
         .isEqualTo(2 * exports);
   }
 
@@ -317,7 +327,7 @@ class OtlpReceiverTest {
       socket.connect(new InetSocketAddress("127.0.0.1", receiver.endpoint().getPort()));
       socket.getOutputStream().write(all.toByteArray());
     }
-    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult imported = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events() == 2 * exports || !imported.warnings().isEmpty())
         .as("all are kept, or the loss is told")
         .isTrue();
@@ -333,7 +343,7 @@ class OtlpReceiverTest {
   }
 
   private void assertOneSpanIsKeptAndOneExportLost() throws Exception {
-    ImportResult imported = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+    ImportResult imported = importer.finish(OtlpImporterTest.VOUCHED_FOR, TimestampUnit.MS);
     assertThat(imported.runs().getFirst().events()).isEqualTo(2);
     assertThat(imported.warnings()).anyMatch(text -> text.startsWith("1 exports were refused"));
     assertThat(ShiVizImporterTest.trace(imported).sealed()).isFalse();

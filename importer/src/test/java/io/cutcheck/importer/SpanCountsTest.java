@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,10 +48,13 @@ class SpanCountsTest {
     SavedExports saved = SavedExports.beside(folder.resolve("run"));
     listener.saveTo(saved);
     listener.add("spans", SPANS.formatted(RESOURCE.formatted("web")).getBytes(UTF_8));
+    var ofFiles = new OtlpImporter();
+    ofFiles.add("traces.json", SPANS.formatted(RESOURCE.formatted("web")).getBytes(UTF_8));
     for (String count : counts.split("; ")) {
       String[] parts = count.split(" ");
       String export = COUNT.formatted(RESOURCE.formatted(parts[0]), parts[1], parts[2]);
       listener.addMetrics("metrics", export.getBytes(UTF_8));
+      ofFiles.add("metrics.json", export.getBytes(UTF_8));
     }
     listener.endListening();
     var later = new OtlpImporter();
@@ -60,7 +64,7 @@ class SpanCountsTest {
       }
     }
 
-    for (OtlpImporter importer : List.of(listener, later)) {
+    for (OtlpImporter importer : List.of(listener, later, ofFiles)) {
       ImportResult result = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
       String log = result.runs().getFirst().logs().get("web@1.jsonl");
       if (doubt == null) {
@@ -71,5 +75,16 @@ class SpanCountsTest {
         assertThat(result.warnings()).singleElement().asString().endsWith("(" + doubt + ")");
       }
     }
+  }
+
+  @Test
+  void aFileWithoutACountIsNotSealed() throws Exception {
+    var importer = new OtlpImporter();
+    importer.add("traces.json", SPANS.formatted(RESOURCE.formatted("web")).getBytes(UTF_8));
+
+    ImportResult result = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
+
+    assertThat(result.runs().getFirst().logs().get("web@1.jsonl")).doesNotContain("{\"end\":");
+    assertThat(result.warnings()).singleElement().asString().contains("--accept uncounted-spans");
   }
 }
