@@ -22,7 +22,7 @@ Some of 3.1's failures were its false alarms, and I did not tell those apart. Th
 | 20 nights with 1 run of 60, one with 30, and a clean one | 30 of 60 | passed, and now fails |
 | a night with ten fingerprints in one run of 60 each, and a clean one | the same ten | passed, and now fails |
 | a mute at 2 of 20 | 10 of 20 | passes |
-| a night with 5 of 200, beside eight other fingerprints | 21 of 200 | passes |
+| a night with 5 of 200, beside eight other fingerprints | 21 of 200 | passed, and now fails |
 
 ## Cause
 
@@ -34,12 +34,21 @@ The rest is the new rule. 3.1 tested a mute at 1 in 100 and a night at 1 in 1,00
 
 `OlderNights` now does both of the first two. Together they nearly halve the missed returns: on the first seeds from 170 to 120 by the fingerprints together, and to 104 by the rate since the last news.
 
-The levels stay. A mute that is tested at 1 in 100 uses up the gate's whole bound by itself, and mutes don't expire. To agree on every return would take 3.1's rule beside the new one.
+In a bug's first week its two counts are one, so the budget paid for a test that is never made. Those shares now go to each question's commonest such bug, for older and newer nights alike.
+If they are all of one question, it so has 3.1's 1 in 1,000. The 1,500 random lines were not played again.
+
+| other options | why not |
+| --- | --- |
+| 3.1's levels for every older record | two mutes, or eleven fingerprints, are beyond 1 in 100 by their levels alone. And mutes don't expire |
+| the shares of all tests that are not made go to mutes, which gives a lone mute 3.1's 1 in 100 ([the change](../trials/shares-by-totals/mutes.patch)) | it mends the mute, and breaks the bound: 16 false alarms in 1,440 gates with 200 muted fingerprints in 20 questions, where `MonthsOfNightsTest` allows 14. A mute's counts are not plain samples, so its slack is not spare |
+| no share for a fingerprint with too few failures to fail, by Tarone's rule ([the code](../trials/shares-by-totals)) | it mends the night too, for every fingerprint. But tonight's counts then choose the level, so more failures of one bug could turn another's failure into a pass |
+
+What is left: mutes, the other fingerprints, several questions at once, and the returns. The next thing to try is 3.1's level only for a suite's sole mute, with a simulation of that case. To agree on every return would take 3.1's rule beside the new one.
 
 ## Test
 
 `OpenAndClosedTest.alsoARareOneThatHadSurged` and `andOneWhoseWaysWereEachTooRareToTell` fail without the fix.
-`RegressionsTest.andExcuseNoHigherRateThanTheyDid` and `norDoItsNightsBesideOtherOpenBugs` are expected to fail.
+`RegressionsTest.norDoItsNightsBesideOtherOpenBugs` failed before the shares moved, and `andExcuseNoHigherRateThanTheyDid` is expected to fail. `GateModel` has the new levels.
 
 ## Cost
 

@@ -36,6 +36,15 @@ record ErrorBudget(Map<String, Long> fingerprints) {
     return new Chance(share(bug) / 1000);
   }
 
+  /**
+   * A bug with only one count needs no second test. Of so many in one question, the commonest is
+   * tested with all those shares. To be picked for a high count only makes it likelier to pass.
+   * Only the line's history picks it, so more failures never blunt a test.
+   */
+  Chance ofCommonest(Bug bug, int withOneCount) {
+    return new Chance(withOneCount * share(bug) / 1000);
+  }
+
   /** For several fingerprints of one question together. */
   Chance ofJointRate() {
     return new Chance(shareOfQuestion() / 2000);

@@ -7,6 +7,7 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,10 +37,14 @@ final class GateDecision {
     ESCALATING
   }
 
+  /** One bug's allowance, and the level at which it is held to that. */
+  private record RateLimit(AllowedRates rates, Chance chance) {}
+
   private final BatchFailures tonight;
   private final LineBugs line;
   private final LineMutes mutes;
   private final ErrorBudget budget;
+  private final Map<Bug, Chance> ofCommonest = new HashMap<>();
   private final Map<Bug, News> news = new HashMap<>();
   private final Set<Bug> muted = new HashSet<>();
   private final Set<Bug> beyondMute = new HashSet<>();
@@ -54,10 +59,23 @@ final class GateDecision {
     this.line = line;
     this.mutes = mutes;
     budget = ErrorBudget.among(Stream.concat(line.open(), mutes.bugs()));
+    line.open()
+        .filter(bug -> !mutes.covers(bug) && line.hasOneCount(bug))
+        .collect(Collectors.groupingBy(bug -> List.of(bug.question(), bug.wording())))
+        .forEach((_, young) -> favourCommonest(young));
     tonight.runs().fingerprints().stream()
         .map(tonight::bugOf)
         .collect(Collectors.groupingBy(Bug::question))
         .forEach((_, failing) -> judge(failing, merges));
+  }
+
+  private void favourCommonest(List<Bug> young) {
+    Bug commonest =
+        Collections.max(
+            young,
+            Comparator.<Bug>comparingDouble(bug -> line.record(bug).first().share())
+                .thenComparing(Bug::key));
+    ofCommonest.put(commonest, budget.ofCommonest(commonest, young.size()));
   }
 
   /** Of one question. */
@@ -67,7 +85,7 @@ final class GateDecision {
     for (Bug bug : failing) {
       whyNews(bug).ifPresent(why -> news.put(bug, why));
       if (mutes.has(bug) && !isOverflow(bug)) {
-        (exceeds(List.of(bug), mutes::allowance) ? beyondMute : muted).add(bug);
+        (exceeds(bug, ofMute(bug)) ? beyondMute : muted).add(bug);
       }
     }
     merges.forEach(ids -> holdToMerge(failing, open, ids));
@@ -95,7 +113,20 @@ final class GateDecision {
     if (line.state(bug) != State.OPEN) {
       return Optional.of(News.BACK);
     }
-    return Optional.of(News.ESCALATING).filter(_ -> exceeds(List.of(bug), line::allowance));
+    return Optional.of(News.ESCALATING).filter(_ -> exceeds(bug, ofLine(bug)));
+  }
+
+  private RateLimit ofLine(Bug bug) {
+    return new RateLimit(
+        line.allowance(List.of(bug)), ofCommonest.getOrDefault(bug, budget.ofRate(bug)));
+  }
+
+  private RateLimit ofMute(Bug bug) {
+    return new RateLimit(mutes.allowance(List.of(bug)), budget.ofRate(bug));
+  }
+
+  private boolean exceeds(Bug bug, RateLimit limit) {
+    return limit.chance.exceeds(tonight.rate(List.of(bug)), limit.rates);
   }
 
   /** What a batch has beyond its limit on fingerprints may be anything. */
@@ -223,27 +254,33 @@ final class GateDecision {
   }
 
   /** A failure must exceed each of them. */
-  private List<AllowedRates> allowances(Bug bug) {
-    var all = new ArrayList<AllowedRates>();
+  private List<RateLimit> allowances(Bug bug) {
+    var all = new ArrayList<RateLimit>();
     if (line.state(bug) == State.OPEN) {
-      all.add(line.allowance(List.of(bug)));
+      all.add(ofLine(bug));
     }
     if (mutes.has(bug)) {
-      all.add(mutes.allowance(List.of(bug)));
+      all.add(ofMute(bug));
     }
-    mutes.ofAnyCause(bug).filter(_ -> mutes.coversAnyCause(bug)).ifPresent(all::add);
+    mutes
+        .ofAnyCause(bug)
+        .filter(_ -> mutes.coversAnyCause(bug))
+        .ifPresent(it -> all.add(new RateLimit(it, budget.ofRate(bug))));
     return all;
   }
 
   private Rate highestAllowance(Bug bug) {
-    return allowances(bug).stream().map(AllowedRates::lower).max(Rate.LOWEST_FIRST).orElseThrow();
+    return allowances(bug).stream()
+        .map(it -> it.rates.lower())
+        .max(Rate.LOWEST_FIRST)
+        .orElseThrow();
   }
 
   private Issue.Allowance describe(Bug bug) {
     int runs = tonight.rate(List.of(bug)).runs();
     OptionalInt least =
         allowances(bug).stream()
-            .mapToInt(it -> budget.ofRate(bug).leastExceeding(runs, it).orElse(runs + 1))
+            .mapToInt(it -> it.chance.leastExceeding(runs, it.rates).orElse(runs + 1))
             .max()
             .stream()
             .filter(it -> it <= runs)

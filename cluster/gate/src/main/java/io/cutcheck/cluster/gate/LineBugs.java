@@ -120,6 +120,13 @@ final class LineBugs {
     return record(bug).state();
   }
 
+  /** Whether an open bug's first nights are still its latest. */
+  boolean hasOneCount(Bug bug) {
+    AllowedRates rates = allowance(List.of(bug));
+    return nights.tailMap(record(bug).since(), true).size() <= BugRecord.WEEK
+        && (rates.other().runs() == 0 || rates.other().equals(rates.one()));
+  }
+
   Stream<Bug> open() {
     return records.values().stream().filter(it -> it.state() == State.OPEN).map(BugRecord::bug);
   }

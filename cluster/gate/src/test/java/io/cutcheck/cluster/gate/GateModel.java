@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -167,7 +168,16 @@ record GateModel(
             ofMutes(some).anyMatch(it -> now.rate(some).exceeds(it, chance.applyAsDouble(some)));
 
     Set<Fingerprint> all = now.failing.keySet();
-    Set<Fingerprint> news = where(all, it -> !open.contains(it) || beyondLine.test(Set.of(it)));
+    Set<Fingerprint> news =
+        where(
+            all,
+            it ->
+                !open.contains(it)
+                    || exceeds(
+                        now,
+                        it,
+                        allowance(Set.of(it)),
+                        chance.applyAsDouble(Set.of(it)) * lineShares(it, open)));
     Set<Fingerprint> excused =
         where(all, it -> mutes.containsKey(it) && !beyondMute.test(Set.of(it)));
     for (String question : now.asked.split("")) {
@@ -202,6 +212,29 @@ record GateModel(
         Set.of(),
         closedBy(now),
         new HashSet<>());
+  }
+
+  private static boolean exceeds(
+      Sent now, Fingerprint print, Stream<ModelRate> counts, double level) {
+    return counts.anyMatch(it -> now.rate(Set.of(print)).exceeds(it, level));
+  }
+
+  /** How many times 1 in 1,000 <i>n</i> an open fingerprint is tested at. */
+  private int lineShares(Fingerprint print, Set<Fingerprint> open) {
+    Set<Fingerprint> young =
+        where(
+            open,
+            it ->
+                it.question().equals(print.question())
+                    && !mutes.containsKey(it)
+                    && nights.size() - life(it).since <= 7
+                    && allowance(Set.of(it))
+                        .skip(1)
+                        .allMatch(latest -> latest.runs() == 0 || latest.equals(first(it))));
+    Comparator<Fingerprint> order =
+        Comparator.<Fingerprint>comparingDouble(it -> first(it).share())
+            .thenComparing(Fingerprint::key);
+    return young.stream().max(order).filter(print::equals).isPresent() ? young.size() : 1;
   }
 
   /** The <i>n</i> of the rule. */

@@ -568,8 +568,7 @@ class RegressionsTest {
     oldNight(true, 200, 5, 1, 1, 1, 1, 1, 1, 1, 1, 1);
 
     assertThat(List.of(gate(PULL, 200, 20), gate(PULL, 200, 25))).containsExactly(0, 1);
-    // Expected to fail: journal/bugs/older-records-excuse-more.md.
-    assumeThat(gate(PULL, 200, 21)).isOne();
+    assertThat(gate(PULL, 200, 21)).isOne();
   }
 
   @Test
