@@ -20,9 +20,16 @@ A program that shares a habit gets a message that names the header which lets it
 
 An upload is refused by its route and not by the filter, so that its batch lists it as rejected. Otherwise a newer gate would pass the batch without an older shard's runs.
 
+## The client of 1.0
+
+No single request tells it. Its upload is that of a Java program on HTTP/1.1 that sends a tar from `generate` or from `GET …/logs`, and the black-box tests' own client has the same headers. So it is known by three calls in a row on one connection.
+Its first upload is refused, so the command fails and the batch lists a rejection. Uploads that it makes at the same time on other connections are stored.
+
+Not chosen: refusing every packed tar without headers, which breaks such programs; and a report that only 1.0 can't parse, which gives no clear message. A node can't prevent the false pass itself, since the tar is that of a sound run.
+
 ## What is left
 
-1.0's uploads, a ready-made tar from 2.x or 3.0, the Python client before 2.1, and the `digest` of releases before 3.0 have no such habit. A proxy that sorts headers hides the Python client of 2.1 and 3.0, and that of 3.1 outside a batch.
+1.0's uploads with several servers or `--parallel`, a ready-made tar from 2.x or 3.0, the Python client before 2.1, and the `digest` of releases before 3.0 have no such habit. A proxy that sorts headers hides the Python client of 2.1 and 3.0, and that of 3.1 outside a batch.
 So a digest still shows a short batch's missing runs as unchecked, for the gate of 2.1.
 
 ## Older nodes

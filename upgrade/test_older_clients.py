@@ -10,7 +10,7 @@ import pytest
 from lab import LOG_FIXTURES, REPOSITORY, Fixture, old_program
 
 NEW = REPOSITORY / "cutcheck"
-RELEASES = ["0a21eca", "54240ace", "5939ae0c", "a69feb80", "7c4b92d1"]  # Nothing tells 1.0's client from any other Java program.
+RELEASES = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80", "7c4b92d1"]
 SUITE = "[q]\nquery = 'possibly any(p.x for p in procs)'\n"
 UPGRADE = "upgrade this client to cutcheck 4.0"
 LOG = b'{"set":{"x":false}}\n{"end":1}\n'

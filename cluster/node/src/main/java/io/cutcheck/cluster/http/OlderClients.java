@@ -38,6 +38,11 @@ public final class OlderClients implements Routes.Filter {
   private static final List<String> ORDER_OF_PYTHON =
       List.of("cutcheck-sent-at", "content-type", "content-length");
 
+  private static final String OPENING = "cutcheck.opening";
+
+  /** How far a connection has come in the calls with which 1.0's {@code submit} began. */
+  private record Opening(String suite, boolean hasAskedCores) {}
+
   static HttpProblem refusal() {
     return new HttpProblem(
         400,
@@ -50,14 +55,38 @@ public final class OlderClients implements Routes.Filter {
   public void handle(Routes.Route route, HttpCall call, Routes.Handler next)
       throws IOException, InterruptedException {
     if (call.requestHeader(ApiHeaders.API).isEmpty()) {
+      boolean followsOpening = endsFirstSubmitsOpening(route, call);
       if (isOlderGate(route, call)) {
         throw refusal();
       }
-      if (route.uploads() && (isOlderJavaUpload(call) || isOlderPythonUpload(call))) {
+      if (route.uploads()
+          && (isOlderJavaUpload(call, followsOpening) || isOlderPythonUpload(call))) {
         call.markAsOlderClients(); // Its route refuses it, since its batch must hear of that.
       }
     }
     next.handle(call);
+  }
+
+  /**
+   * No single request of 1.0 has a habit. But its {@code submit} stored a suite, asked for the
+   * cluster's cores, and then uploaded for that suite, with nothing between on the connection.
+   */
+  private static boolean endsFirstSubmitsOpening(Routes.Route route, HttpCall call) {
+    Object before = call.ofConnection().removeAttribute(OPENING);
+    if (!isJava(call)) {
+      return false;
+    }
+    if ("PUT".equals(route.method()) && "/v1/suites/{suite}".equals(route.pattern())) {
+      call.ofConnection().setAttribute(OPENING, new Opening(call.uncheckedName("suite"), false));
+    } else if (before instanceof Opening(String suite, boolean hasAskedCores)) {
+      String query = "suite=" + Pattern.quote(suite) + "(&batch=[^&]*)?";
+      boolean ends = hasAskedCores && route.uploads() && call.rawQuery().matches(query);
+      if (!hasAskedCores && "/v1/cluster".equals(route.pattern())) {
+        call.ofConnection().setAttribute(OPENING, new Opening(suite, true));
+      }
+      return ends;
+    }
+    return false;
   }
 
   /** It had a body that means nothing. */
@@ -68,12 +97,14 @@ public final class OlderClients implements Routes.Filter {
         && isJava(call);
   }
 
-  private static boolean isOlderJavaUpload(HttpCall call) throws IOException {
+  private static boolean isOlderJavaUpload(HttpCall call, boolean followsOpening)
+      throws IOException {
     if (!isJava(call)) {
       return false;
     }
     boolean mayBeOurs =
-        call.requestHeader(ApiHeaders.SENT_AT).isPresent()
+        followsOpening
+            || call.requestHeader(ApiHeaders.SENT_AT).isPresent()
             || ESCAPED_VERSION.matcher(call.rawQuery()).find();
     return ORIGIN.matcher(call.rawQuery()).find()
         || mayBeOurs
