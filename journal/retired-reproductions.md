@@ -283,7 +283,7 @@ Since [only `cluster init` founds a cluster](founding.md), no cluster stops for 
 
 | was | why it can't stand | now |
 | --- | --- | --- |
-| `pinned-run-blocks-new-batch`, with `CUTCHECK_LINE` set | a bug in 1 run of 1, and then in 0 of 1, is still open, so its second failing batch is excused before the case begins. Without the variable the script exits 0 | `RunIdentityTest`, unchanged, has two pinned runs. Nobody else has checked this |
+| `pinned-run-blocks-new-batch`, with `CUTCHECK_LINE` set | a bug in 1 run of 1, and then in 0 of 1, is still open, so its second failing batch is excused before the case begins. Without the variable the script exits 0 | `RunIdentityTest`, unchanged, has two pinned runs. A second reader, model-labelled, found it as strict, and ran the script with a line for each of its two stories: it exits 0 |
 | `rare-return-passes` | its counts are those of unchanged code too, so it still passes unless the fix is stated | `OpenAndClosedTest.oneRunWithAResolvedBugFailsUntilANightHasReportedIt` has the same counts, with `--resolve`. [Other changed tests](open-and-closed-bugs.md#tests-that-changed) |
 
 ## A second reading of the tests of 4.0
@@ -342,3 +342,19 @@ Trying that rule on other files also showed a log that neither version found: on
 | mutes | not proved, as the manual says |
 
 The manual's table of least rates agrees with an independent computation.
+
+### Zones and reboots, read again
+
+Model-labelled, by reading only. Neither is weaker without need.
+
+- P118 is stricter on what is acknowledged, and less available. With two zones, 3.1 went on in the zone that had most keepers, and so acknowledged what that zone's loss would take. To count against the declared zones is to refuse that. The changelog has the break.
+- In 3.1's first reboot case, two nodes return with a new boot id and a new name, and the third stays away. Two disks that have moved to a second machine look the same. In its second case, no id, name or boot id is shared with the first node at all.
+
+## Spans in files
+
+| was | why it is wrong now | now |
+| --- | --- | --- |
+| the importer's tests, `CoarseClockTest` and `ImportCommandTest.importsSpans` imported spans with no count, and expected no warning | such a run is not sealed | they accept `uncounted-spans`, and expect what they did. `SpanCountsTest` has files with and without counts |
+| `OtlpDoubtsTest`'s sound input had one span, and a count of 442 from another service | counts in files are now held against the spans | the count is that one span's |
+
+The scripts that import files now pass under `--strict` for the new doubt alone. So all 18 were also run with `--accept uncounted-spans` added to each import, and kept their promise both ways.
