@@ -42,7 +42,29 @@ Snapshot isolation now has each dependency once, and one edge from a transaction
 The planner pairs two `any` that an `and` joins. So `iso_database_is_unlogged` and `tpc_requests_are_known` have doubled counts: with `any`, the checker's steps ran out.
 A filter that a healthy run may never pass is written `a if c else false`, since a condition on an `unset` name excuses only its own conjunct from the warning.
 
+## Heartbeats
+
+A transaction that spanned a round trip of heartbeats counted as answered. Three of them hid a stale read: each dependency had its message, but the chain as a whole had none (`fixtures/txns-chain-with-heartbeats`, and the simulator's `HIDES_BEHIND_HEARTBEATS`).
+
+| option | result |
+| --- | --- |
+| demand that the commit's own event has the answer, or that a process without transactions sends it | a monitor that answers heartbeats does both. And sound runs fail whose client logs the receipt apart, or whose nodes are clients too |
+| name the database's processes | no default is both safe and right |
+| an edge from each commit to each beginning that is `not before` it | no answer in 39 s on 20,000 transactions |
+| an edge to each process's first such state, found by a `count` | 3 s. But by reasoning two independent shards then make a cycle of two such edges, which no schedule has together |
+| `any(cycle(…) for q in procs)` | no answer in 25 s |
+| **one layer of the graph for each process** | chosen. Two such edges into one process shorten to one, so a cycle is exact |
+
+On 100,000 transactions of 8 clients and a logged database, `strict_clients_are_ordered` goes from 219 to 536 million steps, and its checker from 233 to 661: from 5 s to 22 s, timed once. `iso_database_is_logged` leaves that out, and so does a skew.
+
+## Queues
+
+A waiter has an edge to every holder but itself, and whoever is ahead of it waits for the same holders. So a queue adds a cycle only if the waiter shares the lock itself: a reader upgrades, or reads again, behind a writer.
+Some servers let it go ahead, so an edge to every other waiter would fail sound runs. The log states it in `behind`. Without that map, a run is refused only if such a request is never granted. `LockQueueSimulator` has all three servers.
+
+Finding the later grant ran the checker out of steps on 126,000 events with 3,000 upgrades. With a look at the event that ends the wait first, it took 157 million.
+
 ## Left open
 
-- A transaction that spans a round trip of heartbeats counts as answered. A chain of such transactions, on clients that are logged alone and without a `skew`, can still hide a stale read.
-- A wait that is only behind another waiter has no edge.
+- A chain of transactions has no edge for a read that has left its map. In a serializable run that is mostly a read that the transaction's own write replaces.
+- With timeouts or skipped versions, the chains compare all pairs of a key's versions, so a large run without a skew may need `iso_database_is_logged`.

@@ -29,7 +29,9 @@ final class IsolationSimulator {
     RESTARTS_EMPTY,
     REUSES_ID,
     LOGS_NO_BEGIN,
-    READS_LATEST_AGAIN
+    READS_LATEST_AGAIN,
+    /** Validates only writes, and is not logged. A monitor that answers heartbeats is. */
+    HIDES_BEHIND_HEARTBEATS
   }
 
   private enum Numbering {
@@ -70,6 +72,8 @@ final class IsolationSimulator {
     }
   }
 
+  private static final List<String> CLIENTS = List.of("c1", "c2", "c3");
+
   private final Simulation simulation;
   private final DatabaseBug bug;
   private final Numbering numbering;
@@ -95,7 +99,7 @@ final class IsolationSimulator {
     keys = simulation.someOf(simulation.chance(50) ? List.of("x", "y", "z") : List.of("1", "2"));
     reads = simulation.oneOf(List.of(0, 70, 70, 100));
     writes = simulation.oneOf(List.of(0, 40, 40, 80));
-    logsDatabase = simulation.chance(50);
+    logsDatabase = !beats() && simulation.chance(50);
     logsEachRead =
         bug == DatabaseBug.READS_LATEST_AGAIN
             || bug != DatabaseBug.READS_UNCOMMITTED && simulation.chance(30);
@@ -103,9 +107,11 @@ final class IsolationSimulator {
   }
 
   List<Truth> play() {
-    for (String client : simulation.someOf(List.of("c1", "c2", "c3"))) {
+    for (String client : beats() ? CLIENTS : simulation.someOf(CLIENTS)) {
       simulation.init(client, "read", fields(), "wrote", fields());
-      simulation.later(() -> begin(simulation.step(client), simulation.below(3)));
+      simulation.after(
+          beats() && client.equals("c1") ? 12 : 0,
+          () -> begin(simulation.step(client), beats() ? 0 : simulation.below(3)));
     }
     if (bug == DatabaseBug.RESTARTS_EMPTY) {
       simulation.after(
@@ -186,6 +192,13 @@ final class IsolationSimulator {
   private void read(Attempt attempt) {
     attempt.snapshot =
         strikes(DatabaseBug.READS_OLD_SNAPSHOT) ? simulation.oneOf(states) : states.getLast();
+    if (beats()) {
+      // A chain: each client reads what the next one writes.
+      int at = CLIENTS.indexOf(attempt.begin.process);
+      attempt.reads.add(new Read("k" + (at + 1), version(attempt.snapshot, "k" + (at + 1))));
+      attempt.written = List.of("k" + at);
+      return;
+    }
     keys.stream()
         .filter(_ -> simulation.chance(reads))
         .forEach(key -> attempt.reads.add(new Read(key, version(attempt.snapshot, key))));
@@ -275,6 +288,20 @@ final class IsolationSimulator {
             action.run();
             served.send(step.process, fields(), false, then);
           });
+    } else if (beats()) {
+      // The middle of the chain takes longest.
+      simulation.after(
+          step.process.equals("c2") && step.time > 3 ? 20 : 0,
+          () -> {
+            action.run();
+            simulation
+                .step(step.process)
+                .send(
+                    "monitor",
+                    fields(),
+                    false,
+                    heard -> heard.send(step.process, fields(), false, then));
+          });
     } else {
       simulation.later(
           () -> {
@@ -293,7 +320,7 @@ final class IsolationSimulator {
   private boolean isValid(Map<String, Long> snapshot, List<String> read, List<String> written) {
     List<String> validated =
         switch (bug) {
-          case VALIDATES_ONLY_WRITES -> written;
+          case VALIDATES_ONLY_WRITES, HIDES_BEHIND_HEARTBEATS -> written;
           case VALIDATES_NOTHING, READS_UNCOMMITTED -> List.of();
           default -> written.isEmpty() ? List.of() : read;
         };
@@ -312,6 +339,10 @@ final class IsolationSimulator {
         };
     issued.put(key, version);
     return version;
+  }
+
+  private boolean beats() {
+    return bug == DatabaseBug.HIDES_BEHIND_HEARTBEATS;
   }
 
   private boolean strikes(DatabaseBug which) {

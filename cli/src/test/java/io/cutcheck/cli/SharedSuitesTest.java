@@ -115,6 +115,9 @@ class SharedSuitesTest {
           0 | {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"}}} {"set":{"holder":{"x":"t2"},"waits":{"t1":"x"}}}
           0 | {"set":{"mode":{"0":"exclusive"},"holder":{"0":1},"waits":{"0":0}}} {"set":{"holder":{"0":0},"waits":{"0":null}}} {"set":{"holder":{"0":null}}} {"set":{"holder":{"0":2}}}
           0 | {"set":{"mode":{"x":"shared"},"holder":{"a":"t1","b":"t2"},"shares":{"a":"x","b":"x"}}} {"set":{"waits":{"t1":"x"}}}
+          0 | {"set":{"mode":{"x":"shared"},"holder":{"a":"t1"},"shares":{"a":"x"},"waits":{"t2":"x"}}} {"set":{"waits":{"t1":"x"},"behind":{"t1":""}}}
+          0 | {"set":{"mode":{"x":"shared"},"holder":{"a":"t1"},"shares":{"a":"x"},"waits":{"t2":"x"}}} {"set":{"waits":{"t1":"x"}}} {"set":{"waits":{"t1":null},"mode":{"x":"exclusive"}}}
+          1 | {"set":{"mode":{"x":"shared"},"holder":{"a":"t1","b":"t3"},"shares":{"a":"x","b":"x"},"waits":{"t2":"x"}}} {"set":{"waits":{"t1":"x"}}}
           1 | {"set":{"mode":{"x":"exclusive"},"holder":{"x":"t1"}}} {"set":{"waits":{"t1":"x"}}}
           1 | {"set":{"holder":{"x":"t1","y":"t3"}}} {"set":{"holder":{"x":"t2"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}
           1 | {"set":{"holder":{"x":"t1"},"waits":{"t2":"x"}}} {"set":{"waits":null}} {"set":{"holder":{"x":"t2","y":"t3"}}} {"set":{"waits":{"t3":"x","t1":"y"}}}

@@ -72,6 +72,12 @@ class SimulatedSuitesTest {
 
   @ParameterizedTest
   @EnumSource
+  void lockQueues(LockQueueSimulator.QueueBug bug) throws Exception {
+    compare(bug, it -> new LockQueueSimulator(it, bug).play(), "deadlock", "deadlock-detector");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void money(MoneySimulator.TransferBug bug) throws Exception {
     compare(bug, it -> new MoneySimulator(it, bug).play(), "money");
   }
