@@ -62,7 +62,7 @@ private final Migration migration;
     var metrics = new SimpleMeterRegistry();
     var checking = new CheckingSettings(1, 1800L << 20, 256 << 20, Long.MAX_VALUE, Limits.DEFAULT, CheckOptions.DEFAULT.withCertify(false));
     var search = new SearchSettings(Duration.ofSeconds(5), Optional.empty());
-    services = NodeServices.create(checking, search, new Sleeper(), catalog, peers, store, metrics, tasks);
+    services = NodeServices.create(checking, search, new Sleeper(), catalog, peers, log.route(), store, metrics, tasks);
     List<PeerEndpoint> endpoints =
         Stream.of(log.endpoints(), migration.endpoints(), store.endpoints(), services.endpoints(), List.of(PeerEndpoint.post("/peer/knock", _ -> null)))
             .flatMap(List::stream)
@@ -140,6 +140,11 @@ boolean isReady() {
       for (permit.reach(); permit.questionTime().compareTo(time) < 0; permit.reach()) {
         LockSupport.parkNanos(A_QUESTION.toNanos());
       }
+    }
+
+    @Override
+    public Duration timeGiven() {
+      return Duration.ofNanos(System.nanoTime());
     }
 
     @Override

@@ -72,6 +72,14 @@ record Gauges(MeterRegistry metrics) {
         () -> store.status().unreachable() ? 1 : 0);
 
     add("jobs.open", "this node's checks, waiting or running", jobs.dispatcher()::jobs);
+    add(
+        "backlog.jobs",
+        "the cluster's checks, waiting or running; only its leader counts them",
+        jobs.queue()::backlog);
+    add(
+        "workers",
+        "the workers that call for jobs; only the leader counts them",
+        () -> jobs.queue().leads() ? jobs.queue().workers() : 0);
     add("work.waiting", "work that waits to be admitted", () -> jobs.scheduler().load().waiting());
     add("work.running", "work that has been admitted", () -> jobs.scheduler().load().running());
     add(

@@ -58,6 +58,7 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration WHILE_NOTHING_CHANGES = Duration.ofSeconds(5);
+  private static final Duration TO_BE_HEARD = Duration.ofSeconds(1);
   private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
@@ -127,6 +128,7 @@ public final class Node implements AutoCloseable {
               Processor.SYSTEM,
               catalog,
               peers,
+              log.route(),
               store,
               metrics,
               tasks);
@@ -176,7 +178,14 @@ public final class Node implements AutoCloseable {
     new InitRoute(coordination, log, this::obstacle).addTo(routes);
     new RecoveryRoutes(log, store.scratch(), forgotten).addTo(routes);
     new ClusterRoutes(
-            catalog, peers, coordination, store::copies, this::obstacle, this::status, metrics)
+            catalog,
+            peers,
+            coordination,
+            services.jobs().queue()::workers,
+            store::copies,
+            this::obstacle,
+            this::status,
+            metrics)
         .addTo(routes);
   }
 
@@ -200,11 +209,12 @@ public final class Node implements AutoCloseable {
     store.start();
     migration.start(
         catalog, store::bytes, version -> services.jobs().suites().suite(version).orElseThrow());
-    own(services.start(tasks));
+    services.start(tasks);
     persist(this::requireOwnAddress);
     readiness.block("this node is still catching up");
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
+    services.jobs().leases().awaitHeard(TO_BE_HEARD);
     readiness.open();
     coordinators.start();
     forgotten.start(peers);

@@ -56,7 +56,8 @@ public final class Neighbour implements AutoCloseable {
     var metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var real = new Routes();
     real.guardPeers(new PeerGuard(peers));
-    new ClusterRoutes(catalog, peers, coordination, () -> 3, Optional::empty, this::status, metrics)
+    new ClusterRoutes(
+            catalog, peers, coordination, () -> 0, () -> 3, Optional::empty, this::status, metrics)
         .addTo(real);
     var readiness = new Readiness();
     readiness.open();

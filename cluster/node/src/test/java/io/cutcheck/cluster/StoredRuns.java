@@ -39,6 +39,6 @@ public final class StoredRuns {
             Map.of(),
             Map.of(),
             List.of());
-    return catalog.execute(new Upload(file, "gone", List.of(upload))).getFirst();
+    return catalog.execute(new Upload(file, List.of(upload))).getFirst();
   }
 }

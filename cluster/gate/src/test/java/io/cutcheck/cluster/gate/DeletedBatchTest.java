@@ -152,8 +152,7 @@ class DeletedBatchTest {
             Map.of(),
             Map.of(),
             List.of());
-    CheckRow check =
-        played.catalog.execute(new Upload(file, "n", List.of(upload))).getFirst().check();
+    CheckRow check = played.catalog.execute(new Upload(file, List.of(upload))).getFirst().check();
     var found = new Findings(check.results().withStatuses(statuses), failures, null, Map.of());
     played.catalog.execute(
         new Publish(

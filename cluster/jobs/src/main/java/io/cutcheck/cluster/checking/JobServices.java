@@ -3,24 +3,26 @@ package io.cutcheck.cluster.checking;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.jobs.CheckWaits;
 import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
-import io.cutcheck.cluster.jobs.JobStealer;
-import io.cutcheck.cluster.jobs.JobTakeover;
-import io.cutcheck.cluster.jobs.OwnerSelector;
 import io.cutcheck.cluster.jobs.ReportWriter;
+import io.cutcheck.cluster.jobs.RunLogs;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
 import io.cutcheck.cluster.jobs.WarmUp;
+import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.queue.Capacity;
+import io.cutcheck.cluster.queue.CheckWaits;
+import io.cutcheck.cluster.queue.LeaseLoop;
+import io.cutcheck.cluster.queue.QueueRelay;
+import io.cutcheck.cluster.scheduling.PaceGauge;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
@@ -29,10 +31,11 @@ import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.Closeable;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The parts of a node that check stored runs, and this module's entry point.
@@ -47,14 +50,15 @@ public record JobServices(
     CheckOptions options,
     JobDispatcher dispatcher,
     JobExecutor executor,
-    JobTakeover takeover,
-    JobStealer stealer,
+    QueueRelay queue,
+    LeaseLoop leases,
+    Supplier<Optional<Capacity>> offer,
     WarmUp warmUp,
     SearchService searches,
     VerdictPublisher verdicts,
     CheckWaits waits,
     BackgroundTasks tasks) {
-  private static final int MOST_BYTES = 2 << 20;
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
 
   public static JobServices create(
       CheckingSettings settings,
@@ -62,15 +66,18 @@ public record JobServices(
       Processor processor,
       Catalog catalog,
       Peers peers,
+      LeaderRoute route,
       RunStore store,
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), processor, clock);
     var stages = new StageTimes(metrics, clock);
-    var loader = new TraceLoader(store, settings.memoryBytes(), Runtime.getRuntime().maxMemory());
+    var loader =
+        new TraceLoader(
+            RunLogs.in(store), settings.memoryBytes(), Runtime.getRuntime().maxMemory());
     var suites = new SuiteCache(catalog);
-    var owners = new OwnerSelector(peers, store::nodesFor, tasks.random());
+
     var dispatcher = new AtomicReference<JobDispatcher>();
     var reports =
         new ReportWriter(
@@ -99,9 +106,29 @@ public record JobServices(
     var searches =
         new SearchService(search, options, catalog, peers, checkpoints, scheduler, loader, tasks);
     var executor =
-        new JobExecutor(catalog, peers, publisher, searches::optionsFor, owners, metrics, tasks);
-    dispatcher.set(
-        new JobDispatcher(catalog, peers, scheduler, loader, suites, executor, stages, tasks));
+        new JobExecutor(
+            catalog,
+            publisher,
+            searches::optionsFor,
+            settings.runMemoryBytes(),
+            () -> peers.pace(SAVE_EVERY),
+            metrics,
+            tasks);
+    dispatcher.set(new JobDispatcher(catalog, scheduler, loader, suites, executor, stages, tasks));
+    var queue = new QueueRelay(catalog, peers, route, scheduler::cost, tasks);
+    var warmUp = new WarmUp(catalog, scheduler, loader, suites, settings.options());
+    // A node that is no member, as when its disk hangs, would keep jobs that it can't finish.
+    Supplier<Optional<Capacity>> offer =
+        () ->
+            peers
+                .find(peers.self().id())
+                .map(
+                    _ ->
+                        new Capacity(
+                            peers.leadsEnsemble() ? Capacity.Kind.LEADER : Capacity.Kind.NODE,
+                            peers.isWorker() ? settings.cores() : 0,
+                            settings.runMemoryBytes(),
+                            !warmUp.isDone()));
     return new JobServices(
         scheduler,
         stages,
@@ -110,40 +137,33 @@ public record JobServices(
         options,
         dispatcher.get(),
         executor,
-        new JobTakeover(catalog, peers, owners, metrics),
-        new JobStealer(
-            catalog, peers, tasks, scheduler::hasRoomFor, store::nodesFor, settings.cores()),
-        new WarmUp(catalog, peers, scheduler, loader, suites, settings.options()),
+        queue,
+        new LeaseLoop(
+            peers.self().id(),
+            queue,
+            dispatcher.get(),
+            new PaceGauge(scheduler, clock)::isSlow,
+            tasks),
+        offer,
+        warmUp,
         searches,
         publisher,
-        new CheckWaits(catalog, peers, executor, clock),
+        new CheckWaits(catalog, peers, queue, clock),
         tasks);
   }
 
-  /** Sees that no job waits for this node until {@link #start}. */
+  /** Serves the queue, or passes its calls on, but takes no job until {@link #start}. */
   public void standBy() {
-    takeover.passOnJobsUntil(dispatcher::hasStarted, tasks);
+    queue.start();
   }
 
-  /**
-   * Starts on this node's queue. Closing the result ends the watch on it.
-   *
-   * @param isFree whether the node is fit for work, and no upload would wait here
-   */
-  public Closeable start(BooleanSupplier isFree) {
-    takeover.start(tasks);
-    stealer.start(() -> dispatcher.jobs() < scheduler.cores() && isFree.getAsBoolean());
-    return dispatcher.start()::close;
+  /** Begins to take jobs. */
+  public void start() {
+    leases.start(offer);
   }
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
-    return List.of(
-        PeerEndpoint.post(
-            CheckWaits.PROGRESS_PATH,
-            call -> waits.progressHere(call.json(CheckId.class, MOST_BYTES))),
-        PeerEndpoint.post(
-            JobStealer.ACTIVITY_PATH,
-            call -> executor.activities(List.of(call.json(CheckId[].class, MOST_BYTES)))));
+    return queue.endpoints();
   }
 }

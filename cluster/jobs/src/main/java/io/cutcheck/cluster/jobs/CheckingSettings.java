@@ -28,4 +28,9 @@ public record CheckingSettings(
               + options.budget().orElse(CheckOptions.DEFAULT_BUDGET));
     }
   }
+
+  /** The most that reading one run may take here. */
+  public long runMemoryBytes() {
+    return Math.min(limits.memoryBytes(), memoryBytes);
+  }
 }

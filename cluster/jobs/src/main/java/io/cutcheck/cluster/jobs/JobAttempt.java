@@ -10,7 +10,6 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.Vitals;
-import io.cutcheck.cluster.gate.ResultLetters;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Relay;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -26,8 +25,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -40,13 +37,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt, on this node, at the open questions of one check. A question that fails does not
+ * One attempt, on this machine, at the open questions of one check. A question that fails does not
  * hold up the others, and is {@code failed} if it is the second attempt that does. Long questions
  * take turns with the others. The attempt ends when all are decided, or when its permit is
  * cancelled or preempted.
  */
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
+
+  private static final Duration JUST_BEGUN = Duration.ofSeconds(2);
 
   private final QueuedJob job;
   private final JobRecord record;
@@ -57,7 +56,6 @@ final class JobAttempt {
   private final long startedAtNanos;
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<Integer> open = new ArrayList<>();
-  private final BitSet begun = new BitSet();
 
   private final RecordedVerdicts recorded;
   private final boolean hasFailedBefore;
@@ -65,12 +63,11 @@ final class JobAttempt {
   private volatile boolean validationIsRecorded;
   private Report header;
   private boolean news;
-  private boolean shared;
+
   private boolean wanted = true;
   private boolean takenAway;
   private String failure;
   private volatile boolean computing = true;
-  private volatile boolean endedItsJob;
   private volatile JobProgress progress = new JobProgress(-1, "loading the run");
 
   /** Leaves out the questions that are cancelled, or that an earlier attempt has ended. */
@@ -97,9 +94,6 @@ final class JobAttempt {
       if (verdicts.get(at).status() == Status.RUNNING && recorded.status(at) != Status.CANCELLED) {
         open.add(at);
       }
-    }
-    if (job.assists()) {
-      Collections.reverse(open); // Its owner begins at the other end.
     }
   }
 
@@ -185,9 +179,7 @@ final class JobAttempt {
       Trace trace,
       Checker checker,
       Function<QuestionContext, CheckOptions> options) {
-    synchronized (this) {
-      begun.set(at);
-    }
+
     Question question = recorded.toAsk(at, suite.questions().get(at)).on(trace);
     long memory = TraceLoader.memoryToSuspend(run, suite, question);
     var turns =
@@ -258,24 +250,8 @@ final class JobAttempt {
     return permit.isCancelled() || permit.isPreempted();
   }
 
-  /** Whether these statuses have cancelled a question that it still means to decide. */
-  synchronized boolean isCancelledBy(String statuses) {
-    return open.stream().anyMatch(at -> ResultLetters.status(statuses, at) == Status.CANCELLED);
-  }
-
-  /** Leaves out what another node has decided since this attempt began. */
-  synchronized void skipDecided(String statuses) {
-    shared |=
-        open.removeIf(
-            at ->
-                !begun.get(at)
-                    && !recorded.status(at).isFinal()
-                    && ResultLetters.status(statuses, at).isFinal());
-  }
-
-  /** Whether it has decided all that another node has left. */
-  synchronized boolean hasDoneItsShare() {
-    return shared && open.isEmpty();
+  synchronized boolean hasDecidedAll() {
+    return open.isEmpty() && failure == null;
   }
 
   void cancel() {
@@ -285,7 +261,7 @@ final class JobAttempt {
     permit.cancel();
   }
 
-  /** Cancels it because another node has the job now. */
+  /** Cancels it because the job has ended, or another machine has it now. */
   void takeAway() {
     synchronized (this) {
       wanted = false;
@@ -327,6 +303,13 @@ final class JobAttempt {
     return progress;
   }
 
+  /** Whether it is still reading the run, and no client has waited long for that. */
+  synchronized boolean hasJustBegun() {
+    return computing
+        && header == null
+        && (record.run().isValidated() || elapsed().compareTo(JUST_BEGUN) < 0);
+  }
+
   boolean isComputing() {
     return computing;
   }
@@ -354,13 +337,5 @@ final class JobAttempt {
   /** The job as it was before this attempt. */
   JobRecord record() {
     return record;
-  }
-
-  void endItsJob() {
-    endedItsJob = true;
-  }
-
-  boolean hasEndedItsJob() {
-    return endedItsJob;
   }
 }

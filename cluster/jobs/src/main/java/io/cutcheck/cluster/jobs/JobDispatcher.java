@@ -2,15 +2,12 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.check.CheckTable.Job;
-import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.HeldJob.Phase;
 import io.cutcheck.cluster.jobs.JobQueue.Line;
-import io.cutcheck.cluster.jobs.QueueQueries.JobState;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
@@ -20,71 +17,22 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 
-/** Starts the jobs in this node's queue, each when the scheduler admits it. */
-public final class JobDispatcher {
-  private static final Duration REVIEW_ANYWAY = Duration.ofSeconds(2);
+/** Holds the jobs that this machine is granted, and starts each when the scheduler admits it. */
+public final class JobDispatcher implements JobHolder {
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final Duration REREAD_WHILE_SET_ASIDE = Duration.ofSeconds(3);
 
-  /**
-   * Waiting jobs may keep traces in one part in so many of the memory, besides what is admitted.
-   */
-  private static final int KEPT_TRACES_DIVISOR = 3;
+  private static final Duration LONGEST_SMALL_JOB = Duration.ofMillis(500);
 
-  /**
-   * Holds back the jobs of a run that an upload is about to record, so that its first check does
-   * not start before it has the upload's trace. Closing it puts them in line.
-   */
-  public final class Reservation implements AutoCloseable {
-    private final String run;
-    private QueuedJob job;
-
-    private Reservation(String run) {
-      this.run = run;
-    }
-
-    /** The upload has made this run, and has claimed that check of it for this node. */
-    public void recorded(RunRow stored, CheckId check, Trace trace) {
-      long kept = queue.keptBytes();
-      long bytes = stored.facts().memoryBytes();
-      boolean fits = kept == 0 || kept + bytes <= scheduler.memoryBytes() / KEPT_TRACES_DIVISOR;
-      job =
-          QueuedJob.uploaded(
-              check,
-              stored.facts(),
-              Optional.of(trace).filter(_ -> fits),
-              scheduler.cost(bytes),
-              clock.nanoTime());
-    }
-
-    /** The same, where the upload has counted the first attempt too. */
-    public void begun(JobRecord record, Trace trace) {
-      recorded(record.run(), record.id(), trace);
-      if (record.isJobOf(peers.self().id())) {
-        job.setBegun(record);
-      }
-    }
-
-    @Override
-    public void close() {
-      if (job != null && queue.hold(job.id())) {
-        queue.enqueue(job, WorkClass.UPLOAD);
-      }
-      reserved.end(run).forEach(JobDispatcher.this::offer);
-    }
-  }
+  /** So many small jobs last until more have come. */
+  private static final int AMPLE_A_CORE = 16;
 
   private final Catalog catalog;
-  private final Peers peers;
   private final Scheduler scheduler;
   private final TraceLoader loader;
   private final SuiteCache suites;
@@ -93,18 +41,13 @@ public final class JobDispatcher {
   private final BackgroundTasks tasks;
   private final Clock clock;
   private final JobQueue queue = new JobQueue();
-  private final ReservedRuns reserved = new ReservedRuns();
-
   private final Map<CheckId, Permit> underWay = new ConcurrentHashMap<>();
-
-  private boolean reviewIsDue;
-  private long reviewedAtNanos;
-  private volatile boolean started;
+  private volatile Runnable wantsMore = () -> {};
+  private final AtomicLong smallJobNanos = new AtomicLong(Duration.ofMillis(50).toNanos());
   private volatile boolean stopped;
 
   public JobDispatcher(
       Catalog catalog,
-      Peers peers,
       Scheduler scheduler,
       TraceLoader loader,
       SuiteCache suites,
@@ -112,7 +55,6 @@ public final class JobDispatcher {
       StageTimes stages,
       BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.peers = peers;
     this.scheduler = scheduler;
     this.loader = loader;
     this.suites = suites;
@@ -120,26 +62,85 @@ public final class JobDispatcher {
     this.stages = stages;
     this.tasks = tasks;
     this.clock = tasks.clock();
-    reviewedAtNanos = clock.nanoTime();
   }
 
-  /** Starts on this node's queue. Closing the result ends the watch on it. */
-  public Catalog.Watch start() {
-    started = true;
+  @Override
+  public void start(Runnable listener) {
+    wantsMore = listener;
     executor.startSaving();
     for (Line line : Line.values()) {
       tasks.repeat("starting jobs", Duration.ZERO, () -> dispatchNext(line));
     }
-    return new QueueFollower(catalog, peers, tasks, this::offer, queue::size).start(this::review);
   }
 
-  public boolean hasStarted() {
-    return started;
+  /** Starts no more jobs, and gives back those that it has not begun, or has only just. */
+  public void stop() {
+    synchronized (this) {
+      stopped = true;
+    }
+    queue.all().stream()
+        .filter(job -> !isUnderWay(job.id()) || hasJustBegun(job))
+        .forEach(this::end);
+    wantsMore.run();
   }
 
-  /** Starts no more jobs. */
-  public synchronized void stop() {
-    stopped = true;
+  private boolean hasJustBegun(QueuedJob job) {
+    return !job.isSmallUpload()
+        && executor.attemptAt(job.id()).filter(JobAttempt::hasJustBegun).isPresent();
+  }
+
+  @Override
+  public Duration usualSmallJob() {
+    return Duration.ofNanos(smallJobNanos.get());
+  }
+
+  @Override
+  public boolean hasStopped() {
+    return stopped;
+  }
+
+  @Override
+  public void accept(JobRecord record, boolean inDoubt) {
+    long cost = scheduler.cost(record.run().facts().memoryBytes());
+    var job = new QueuedJob(record, inDoubt, cost, clock);
+    if (!stopped && queue.hold(job)) {
+      queue.enqueue(job, job.usualClass());
+    }
+  }
+
+  @Override
+  public void end(CheckId id, long since) {
+    queue.find(id).filter(job -> job.since() == since).ifPresent(this::end);
+  }
+
+  private void end(QueuedJob job) {
+    job.end();
+    if (queue.withdraw(job)) {
+      queue.release(job);
+    }
+    executor.attemptAt(job.id()).ifPresent(JobAttempt::takeAway);
+  }
+
+  @Override
+  public List<HeldJob> held() {
+    return queue.all().stream().filter(job -> !job.hasEnded()).map(this::describe).toList();
+  }
+
+  /** Whether it holds the job, if only to publish what it has. */
+  public boolean holds(CheckId id) {
+    return queue.find(id).isPresent();
+  }
+
+  private HeldJob describe(QueuedJob job) {
+    Phase phase = job.phase();
+    if (phase != Phase.RUNNING
+        || !(executor.attemptAt(job.id()).orElse(null) instanceof JobAttempt attempt)) {
+      return new HeldJob(job.id(), job.since(), phase, null);
+    }
+    if (attempt.isLong()) {
+      phase = attempt.isOutranked() ? Phase.PAUSED : Phase.LONG;
+    }
+    return new HeldJob(job.id(), job.since(), phase, attempt.progress());
   }
 
   /** Whether an attempt at it has been admitted, and has not yet published what it found. */
@@ -156,15 +157,9 @@ public final class JobDispatcher {
     return underWay.values().stream().anyMatch(permit -> permit.isStillShort(WorkClass.UPLOAD));
   }
 
-  /** How many jobs this node has, waiting or running. */
+  /** How many jobs this machine has, waiting or running. */
   public int jobs() {
     return queue.size();
-  }
-
-  /** For an upload that is about to record a run of this name. */
-  public Reservation reserve(String run) {
-    reserved.begin(run);
-    return new Reservation(run);
   }
 
   /**
@@ -180,159 +175,68 @@ public final class JobDispatcher {
     return queue.waitingCost(Line.SMALL_UPLOAD);
   }
 
-  /** Drops the jobs that were cancelled or taken away, before their turn would show that. */
-  private void review(boolean queueHasChanged) throws Unavailable {
-    List<JobAttempt> attempts = executor.attempts();
-    // Another node's verdicts change nothing in this node's queue.
-    reviewIsDue |=
-        queueHasChanged
-            || attempts.stream().anyMatch(it -> it.job().assists() || it.record().claim().moved());
-    if (!reviewIsDue && !clock.hasElapsed(peers.pace(REVIEW_ANYWAY), reviewedAtNanos)) {
-      return;
-    }
-    reviewedAtNanos = clock.nanoTime();
-    List<QueuedJob> uploads =
-        queue.waitingUploads().stream().filter(job -> job.cost() > 0).toList();
-    List<CheckId> starting = queue.beingStarted();
-    var ids = new ArrayList<>(starting);
-    attempts.forEach(attempt -> ids.add(attempt.id()));
-    uploads.forEach(job -> ids.add(job.id()));
-    if (ids.isEmpty()) {
-      return;
-    }
-    var open = new HashMap<CheckId, JobState>();
-    catalog.readRecent(new QueueQueries.States(ids)).forEach(job -> open.put(job.check(), job));
-    attempts.forEach(attempt -> executor.review(attempt, open.get(attempt.id())));
-    Predicate<CheckId> isGone =
-        id -> !open.containsKey(id) || !peers.isSelf(open.get(id).claim().owner());
-    reviewIsDue = attempts.stream().map(JobAttempt::id).anyMatch(isGone);
-    for (QueuedJob job : uploads) {
-      if (isGone.test(job.id()) && queue.withdraw(job)) {
-        release(job);
-      }
-    }
-    if (starting.stream().anyMatch(isGone)) {
-      queue.markAllChanged();
-    }
-  }
-
-  private void offer(Job arrived) {
-    if (!reserved.defers(arrived) && queue.hold(arrived.check())) {
-      var job = new QueuedJob(arrived.check(), arrived.claim().origin(), clock.nanoTime());
-      queue.enqueue(job, job.usualClass());
-    }
-  }
-
   private void dispatchNext(Line line) throws IOException, InterruptedException {
     QueuedJob job = queue.take(line);
     try {
       dispatch(job, line, queue.changes(line));
     } catch (IOException | RuntimeException | Error e) {
-      requeue(job, line.workClass, Duration.ofSeconds(e instanceof IOException ? 1 : 60));
+      giveBackAfter(Duration.ofSeconds(e instanceof IOException ? 1 : 60), job);
       throw e;
     } finally {
       queue.passedOn(line);
-      queue.noLongerStarting(line);
     }
   }
 
   private void dispatch(QueuedJob job, Line line, long changesSeen)
       throws IOException, InterruptedException {
     WorkClass workClass = line.workClass;
-    Optional<JobRecord> begun = job.justBegun(clock);
-    JobRecord record =
-        (begun.isPresent() ? begun : JobRecord.recent(catalog, job.id()))
-            .filter(it -> it.check().hasJob())
-            .orElse(null);
-    job.setAssists(record != null && !record.isJobOf(peers.self().id()));
-    if (record == null || job.assists() && !isWorthAssisting(job)) {
+    JobRecord record = job.hasEnded() ? null : recordOf(job).orElse(null);
+    if (record == null) {
       release(job);
       return;
     }
-    if (stopped) {
-      return;
-    }
-    JobClaim claim = record.claim();
-    job.learnFrom(claim);
-    if (claim.isSetAside() && !job.hasBackedOff()) {
-      tasks.once("a job that is set aside", () -> backOff(job, workClass, claim));
-      return;
-    }
+    job.learnFrom(record.claim());
     Suite suite = suites.of(record);
-    boolean alone = RetryPolicy.runsAlone(claim) && workClass != WorkClass.LONG;
+    boolean alone = RetryPolicy.runsAlone(record.claim()) && workClass != WorkClass.LONG;
     long memory =
         alone ? Permit.ALL_MEMORY : memoryFor(job, record.run(), suite) + suites.heapOf(record);
-    long cost = scheduler.cost(record.run().facts().memoryBytes());
-    Permit permit = scheduler.request(workClass, job.history(), memory, cost);
-    if (claim.moved()) {
-      permit.markLate();
-    }
+    Permit permit = scheduler.request(workClass, job.history(), memory, job.cost());
     queue.passedOn(line);
     if (!awaitAdmission(job, line, permit, changesSeen)) {
       queue.enqueue(job, workClass);
-      return;
-    }
-    job.setBackedOff(false);
-    if (begin(job, permit)) {
-      tasks.once("a job", () -> run(job, workClass, record, suite, permit));
+    } else if (begin(job, permit)) {
+      tasks.once("a job", () -> run(job, record, suite, permit));
     } else {
       permit.close();
+      release(job);
     }
   }
 
-  /**
-   * A thief must first read the run again, and may take longer than this node would have. So a node
-   * that still has the trace, and nothing else in line, takes the questions from the far end.
-   */
-  private boolean isWorthAssisting(QueuedJob job) {
-    return job.keptBytes() > 0
-        && !job.isSmallUpload()
-        && queue.waitingUploads().isEmpty()
-        && !stopped;
+  private Optional<JobRecord> recordOf(QueuedJob job) throws Unavailable {
+    Optional<JobRecord> granted = job.justGranted();
+    return granted.isPresent() ? granted : JobRecord.recent(catalog, job.id()).filter(job::is);
   }
 
   private synchronized boolean begin(QueuedJob job, Permit permit) {
-    if (!stopped) {
+    boolean begins = !stopped && !job.hasEnded();
+    if (begins) {
       underWay.put(job.id(), permit);
+      job.forgetGrant();
+      job.enter(Phase.RUNNING);
     }
-    return !stopped;
-  }
-
-  /** The pause is for this claim alone, and not for one that a later call has made. */
-  private void backOff(QueuedJob job, WorkClass workClass, JobClaim claim)
-      throws InterruptedException {
-    for (long start = clock.nanoTime(); !clock.hasElapsed(RetryPolicy.pause(claim), start); ) {
-      clock.sleep(REREAD_WHILE_SET_ASIDE);
-      if (hasChanged(job.id(), claim)) {
-        release(job);
-        return;
-      }
-    }
-    job.setBackedOff(true);
-    queue.enqueue(job, workClass);
-  }
-
-  private boolean hasChanged(CheckId id, JobClaim claim) {
-    try {
-      return executor.ownJob(id).filter(job -> claim.equals(job.claim())).isEmpty();
-    } catch (Unavailable notKnownYet) {
-      return false;
-    }
+    return begins;
   }
 
   /** False, with the permit closed, once this may no longer be the right job to start. */
   private boolean awaitAdmission(QueuedJob job, Line line, Permit permit, long changesSeen)
-      throws Unavailable, InterruptedException {
+      throws InterruptedException {
     boolean admitted = false;
     try {
-      for (long seen = changesSeen; !permit.awaitAdmission(POLL); ) {
-        long changes = queue.changes(line);
-        if (stopped
-            || changes != seen
-                && (!queue.tookLongestWaiting(line) || executor.ownJob(job.id()).isEmpty())) {
+      while (!permit.awaitAdmission(POLL)) {
+        boolean hasRivals = line.workClass != WorkClass.UPLOAD && !queue.tookLongestWaiting(line);
+        if (job.hasEnded() || hasRivals && queue.changes(line) != changesSeen) {
           return false;
         }
-        seen = changes;
       }
       admitted = true;
       return true;
@@ -352,21 +256,21 @@ public final class JobDispatcher {
     return TraceLoader.memoryToCheck(run, suite) + asked;
   }
 
-  private void run(QueuedJob job, WorkClass workClass, JobRecord record, Suite suite, Permit permit)
+  private void run(QueuedJob job, JobRecord record, Suite suite, Permit permit)
       throws IOException, InterruptedException {
     JobAttempt attempt = null;
     boolean computed = false;
     try (permit) {
       attempt = executor.begin(job, record, suite, permit).orElse(null);
       if (attempt != null && stopped) {
-        executor.withdraw(attempt); // Nothing is computed yet, so it moves with those that wait.
+        executor.withdraw(attempt); // Nothing is computed yet, so it goes with those that wait.
         attempt = null;
       }
       computed = attempt != null && compute(job, attempt);
     } finally {
       if (attempt == null) {
         underWay.remove(job.id());
-        requeue(job, workClass, Duration.ofSeconds(1));
+        giveBackAfter(stopped ? Duration.ZERO : POLL, job);
       } else {
         conclude(job, attempt, computed);
       }
@@ -380,9 +284,6 @@ public final class JobDispatcher {
         executor.compute(
             attempt,
             () -> {
-              if (job.takeTrace().orElse(null) instanceof Trace kept) {
-                return kept;
-              }
               if (!run.isValidated()) {
                 Trace trace = attempt.validate(loader);
                 executor.recordValidationSoon(attempt);
@@ -394,22 +295,32 @@ public final class JobDispatcher {
               return trace;
             });
     endStage(job, Stage.CHECKING, beganAt.get());
+    if (computed && job.isSmallUpload()) {
+      long nanos = Math.min(attempt.elapsed().toNanos(), LONGEST_SMALL_JOB.toNanos());
+      smallJobNanos.updateAndGet(usual -> usual + (nanos - usual) / 8);
+    }
     return computed;
   }
 
-  /** Publishes what was computed, and puts what is left of the job back in line. */
+  /** Publishes what was computed. What is left of the job goes back in line, or to the leader. */
   private void conclude(QueuedJob job, JobAttempt attempt, boolean computed)
       throws InterruptedException {
     long beganAt = stages.now();
+    job.enter(computed ? Phase.ENDING : Phase.LATE);
+    if (queue.waiting() <= AMPLE_A_CORE * scheduler.cores()) {
+      wantsMore.run();
+    }
     try {
       executor.conclude(attempt, computed);
       endStage(job, Stage.PUBLISHING, beganAt);
     } finally {
       underWay.remove(job.id());
-      if (attempt.hasEndedItsJob()) {
-        queue.release(job.id());
+      if (!stopped && attempt.continuesAs().orElse(null) instanceof WorkClass next) {
+        queue.enqueue(job, next);
+      } else if (computed && attempt.hasDecidedAll()) {
+        queue.release(job);
       } else {
-        attempt.continuesAs().ifPresentOrElse(next -> queue.enqueue(job, next), () -> release(job));
+        release(job);
       }
     }
   }
@@ -419,35 +330,19 @@ public final class JobDispatcher {
     return job.usualClass() == WorkClass.UPLOAD ? stages.end(stage, beganAt) : beganAt;
   }
 
-  /**
-   * Looks at the catalog afterwards, since what was announced while the job was held is ignored.
-   */
   private void release(QueuedJob job) {
-    queue.release(job.id());
-    tasks.once("a job", () -> offerIfStillOwn(job.id()));
+    queue.release(job);
+    wantsMore.run();
   }
 
-  private void offerIfStillOwn(CheckId id) throws InterruptedException {
-    while (true) {
-      try {
-        for (JobState job : catalog.readRecent(new QueueQueries.States(List.of(id)))) {
-          if (peers.isSelf(job.claim().owner())) {
-            offer(new Job(id, job.claim()));
-          }
-        }
-        return;
-      } catch (Unavailable notKnownYet) {
-        clock.sleep(Duration.ofSeconds(1));
-      }
-    }
-  }
-
-  private void requeue(QueuedJob job, WorkClass workClass, Duration pause) {
+  /** Meanwhile it takes up room, so that a machine on which all jobs fail is given few. */
+  private void giveBackAfter(Duration pause, QueuedJob job) {
+    job.enter(Phase.STUCK);
     tasks.once(
         "a job",
         () -> {
           clock.sleep(pause);
-          queue.enqueue(job, workClass);
+          release(job);
         });
   }
 }

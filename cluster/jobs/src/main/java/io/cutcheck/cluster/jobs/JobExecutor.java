@@ -2,17 +2,15 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.check.ChangeClaims;
+import io.cutcheck.cluster.catalog.check.AmendClaim;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
-import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.run.Validate;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Suite;
@@ -29,8 +27,8 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,26 +38,15 @@ public final class JobExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(JobExecutor.class);
   private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
   private static final Duration PAUSE = Duration.ofMillis(500);
-  private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
   private static final Duration SMALL_CHECK = Duration.ofMillis(300);
   private static final int CLAIM_TRIES = 3;
 
-  private static final BiFunction<FileRow, String, String> STAYS = (_, owner) -> owner;
-
-  /** What a node is doing about one of its jobs. */
-  public enum Activity {
-    /** No attempt is under way. */
-    IN_LINE,
-    /** It is at a long question, and other long ones have all the cores first. */
-    PAUSED,
-    COMPUTING
-  }
-
   private final Catalog catalog;
-  private final Peers peers;
-  private final VerdictPublisher publisher;
+
+  private final JobResults results;
   private final Function<QuestionContext, CheckOptions> options;
-  private final OwnerSelector owners;
+  private final long memoryBytes;
+  private final Supplier<Duration> saveEvery;
   private final MeterRegistry metrics;
   private final Counter failures;
   private final BackgroundTasks tasks;
@@ -71,20 +58,22 @@ public final class JobExecutor {
   /**
    * @param options how to check a question. They may change where its search runs and how soon the
    *     verdict comes, and nothing in it
+   * @param memoryBytes what a run may take here
+   * @param saveEvery how often a slow attempt publishes the verdicts that it has so far
    */
   public JobExecutor(
       Catalog catalog,
-      Peers peers,
-      VerdictPublisher publisher,
+      JobResults results,
       Function<QuestionContext, CheckOptions> options,
-      OwnerSelector owners,
+      long memoryBytes,
+      Supplier<Duration> saveEvery,
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     this.catalog = catalog;
-    this.peers = peers;
-    this.publisher = publisher;
+    this.results = results;
     this.options = options;
-    this.owners = owners;
+    this.memoryBytes = memoryBytes;
+    this.saveEvery = saveEvery;
     this.metrics = metrics;
     // An alert must see it rise from 0.
     failures =
@@ -100,16 +89,8 @@ public final class JobExecutor {
     return Optional.ofNullable(running.get(id)).map(JobAttempt::progress);
   }
 
-  /** For a node that has a core to spare, and would take one of these jobs. */
-  public List<Activity> activities(List<CheckId> ids) {
-    return ids.stream()
-        .map(running::get)
-        .map(
-            attempt ->
-                attempt == null
-                    ? Activity.IN_LINE
-                    : attempt.isOutranked() ? Activity.PAUSED : Activity.COMPUTING)
-        .toList();
+  Optional<JobAttempt> attemptAt(CheckId id) {
+    return Optional.ofNullable(running.get(id));
   }
 
   /** The checks that are at a long question here. */
@@ -126,31 +107,28 @@ public final class JobExecutor {
     running.values().forEach(JobAttempt::cancel);
   }
 
-  /** The job, if it is this node's. */
-  Optional<JobRecord> ownJob(CheckId id) throws Unavailable {
-    return JobRecord.recent(catalog, id).filter(job -> job.isJobOf(peers.self().id()));
-  }
-
   /**
-   * Counts the attempt first: a job that takes the node down has no chance to do so after.
+   * Counts the attempt first, unless it is the first.
    *
    * @return empty if the claim has changed since the record was read
    */
   Optional<JobAttempt> begin(QueuedJob job, JobRecord record, Suite suite, Permit permit)
       throws IOException {
-    var attempt =
-        new JobAttempt(job, record, publisher.stored(record.check()), suite, permit, clock);
-    var count = ChangeClaims.of(record.check(), RetryPolicy.started(record.claim()));
-    return job.takeCountedAttempt(record.claim())
-            || job.assists()
-            || !catalog.execute(count).isEmpty()
-        ? Optional.of(attempt)
-        : Optional.empty();
+    var attempt = new JobAttempt(job, record, results.stored(record.check()), suite, permit, clock);
+    JobClaim claim = record.claim();
+    boolean counts = job.isInDoubt() || RetryPolicy.isSuspect(claim);
+    if (counts
+        && !catalog.execute(
+            new AmendClaim(job.id(), claim, RetryPolicy.started(claim), memoryBytes))) {
+      return Optional.empty();
+    }
+    job.setCounted(counts);
+    return Optional.of(attempt);
   }
 
   /** Takes back an attempt that has only been counted. */
   void withdraw(JobAttempt attempt) {
-    amendClaim(attempt, STAYS, RetryPolicy::excused);
+    excuse(attempt);
   }
 
   /** Computes verdicts under the attempt's permit. False if this node can't read the run now. */
@@ -158,6 +136,9 @@ public final class JobExecutor {
     running.put(attempt.id(), attempt);
     if (stopping) {
       attempt.cancel();
+    }
+    if (attempt.job().hasEnded()) {
+      attempt.takeAway();
     }
     begun.release();
     try {
@@ -170,15 +151,12 @@ public final class JobExecutor {
     }
   }
 
-  /** Publishes what {@link #compute} found, which needs no permit, or else passes the job on. */
+  /** Publishes what {@link #compute} found, which needs no permit. */
   void conclude(JobAttempt attempt, boolean computed) throws InterruptedException {
     try {
-      if (attempt.wasTakenAway()) {
-        passOnLoss(attempt);
-      }
       if (!computed || !publishResult(attempt)) {
         clock.sleep(stopping ? Duration.ZERO : PAUSE.multipliedBy(4));
-        amendClaim(attempt, computed ? owners::ableToStore : owners::next, RetryPolicy::excused);
+        excuse(attempt);
       }
     } finally {
       running.remove(attempt.id());
@@ -199,53 +177,27 @@ public final class JobExecutor {
     }
     if (attempt.failure() != null) {
       failures.increment();
-      amendClaim(
-          attempt, owners::next, claim -> claim.withAttempts(claim.attempts(), attempt.failure()));
+      amendClaim(attempt, claim -> RetryPolicy.failed(claim, attempt.failure()));
     } else if (attempt.continuesAs().isPresent()) {
       Counter.builder("cutcheck.job.preemptions")
           .description("checks that have given way to others")
           .register(metrics)
           .increment();
-      amendClaim(attempt, STAYS, RetryPolicy::excused);
-    } else if (report.filter(Report::isFinal).isPresent()
-        || attempt.hasDoneItsShare() && !attempt.job().assists()) {
+      excuse(attempt);
+    } else if (report.filter(Report::isFinal).isPresent()) {
       Timer.builder("cutcheck.jobs")
           .description("checks that this node has finished")
           .register(metrics)
           .record(attempt.elapsed());
       LOG.info("checked {} in {} ms", attempt.id(), attempt.elapsed().toMillis());
-    } else if (stopping) {
-      amendClaim(attempt, STAYS, RetryPolicy::excused);
+    } else if (stopping || attempt.wasTakenAway()) {
+      excuse(attempt);
     }
     return true;
   }
 
-  List<JobAttempt> attempts() {
+  private List<JobAttempt> attempts() {
     return List.copyOf(running.values());
-  }
-
-  /**
-   * Stops the attempt if its job was cancelled, deleted or finished. One that was moved to another
-   * node goes on unless it is long, since it is likely to end first.
-   *
-   * @param job null if there is none any more
-   */
-  void review(JobAttempt attempt, QueueQueries.JobState job) {
-    if (job == null || attempt.isCancelledBy(job.statuses())) {
-      attempt.cancel();
-      return;
-    }
-    attempt.skipDecided(job.statuses());
-    if (peers.isSelf(job.claim().owner())) {
-      attempt.job().learnFrom(job.claim());
-    } else if (attempt.isLong()) {
-      attempt.takeAway();
-    }
-  }
-
-  /** Tells the job's new owner what the move has cost, so that the bound on that goes with it. */
-  private void passOnLoss(JobAttempt attempt) {
-    changeClaim(attempt, job -> Optional.of(job.claim()));
   }
 
   /** From now on, publishes the verdicts that slow attempts have so far. */
@@ -259,19 +211,30 @@ public final class JobExecutor {
           List<JobAttempt> attempts = attempts();
           savedAtNanos.keySet().retainAll(attempts);
           attempts.forEach(attempt -> savedAtNanos.compute(attempt, this::saveIfDue));
+          attempts.stream()
+              .filter(it -> it.isLong() && it.job().becomesLong())
+              .forEach(this::learnLosses);
           if (attempts.isEmpty()) {
             begun.acquire();
           }
         });
   }
 
+  /** A machine that the job was taken from notes what that has cost only after the new grant. */
+  private void learnLosses(JobAttempt attempt) {
+    tasks.once(
+        "reading a long job's claim",
+        () ->
+            JobRecord.recent(catalog, attempt.id())
+                .filter(attempt.job()::is)
+                .ifPresent(job -> attempt.job().learnFrom(job.claim())));
+  }
+
   /** Returns when it was last saved, or else began. */
   private long saveIfDue(JobAttempt attempt, Long savedAtNanos) {
     long last =
         savedAtNanos == null ? clock.nanoTime() - attempt.elapsed().toNanos() : savedAtNanos;
-    if (!attempt.isLong()
-        && !attempt.job().assists()
-        && !clock.hasElapsed(peers.pace(SAVE_EVERY), last)) {
+    if (!attempt.isLong() && !clock.hasElapsed(saveEvery.get(), last)) {
       return last;
     }
     attempt
@@ -281,33 +244,36 @@ public final class JobExecutor {
     return clock.nanoTime();
   }
 
-  /** Amends the claim of a job that is still this node's, and gives it to the successor. */
-  private void amendClaim(
-      JobAttempt attempt,
-      BiFunction<FileRow, String, String> successor,
-      UnaryOperator<JobClaim> amendment) {
-    String self = peers.self().id();
-    changeClaim(
-        attempt,
-        job ->
-            job.isJobOf(self)
-                ? Optional.of(
-                    amendment.apply(job.claim()).movedTo(successor.apply(job.logs(), self)))
-                : Optional.empty());
+  /** The attempt has ended through no fault of the job's. */
+  private void excuse(JobAttempt attempt) {
+    if (attempt.job().isCounted()) {
+      amendClaim(attempt, RetryPolicy::excused);
+    } else if (attempt.job().history().lost().toSeconds()
+        > attempt.record().claim().lostSeconds()) {
+      amendClaim(attempt, UnaryOperator.identity());
+    }
   }
 
   /**
-   * If this is lost, the attempt counts as failed and the job stays here, which costs only time.
+   * It also notes what the job has lost, so that the bound on that goes with it. If this fails, the
+   * attempt counts as a crash, which costs only time.
    */
-  private void changeClaim(JobAttempt attempt, Function<JobRecord, Optional<JobClaim>> change) {
+  private void amendClaim(JobAttempt attempt, UnaryOperator<JobClaim> amendment) {
     long lostSeconds = attempt.job().history().lost().toSeconds();
     try {
       for (int tries = 0; tries < CLAIM_TRIES; tries++) {
-        Optional<JobRecord> job =
-            JobRecord.recent(catalog, attempt.id()).filter(it -> it.check().hasJob());
-        JobClaim claim = job.flatMap(change).map(it -> it.havingLost(lostSeconds)).orElse(null);
-        if (claim == null
-            || !catalog.execute(ChangeClaims.of(job.get().check(), claim)).isEmpty()) {
+        JobClaim seen =
+            JobRecord.recent(catalog, attempt.id())
+                .filter(attempt.job()::is)
+                .map(JobRecord::claim)
+                .orElse(null);
+        if (seen == null
+            || catalog.execute(
+                new AmendClaim(
+                    attempt.id(),
+                    seen,
+                    amendment.apply(seen).havingLost(lostSeconds),
+                    memoryBytes))) {
           return;
         }
       }
@@ -321,13 +287,8 @@ public final class JobExecutor {
     long start = clock.nanoTime();
     while (true) {
       try {
-        Validation validation = attempt.unrecordedValidation().orElse(null);
-        if (publisher.publishWhole(attempt.record(), report, validation)) {
-          attempt.endItsJob();
-        } else {
-          recordValidation(attempt);
-          publisher.publish(attempt.id(), report);
-        }
+        results.deliver(attempt.record(), report, attempt.unrecordedValidation().orElse(null));
+        attempt.validationIsRecorded();
         return;
       } catch (IOException e) {
         if (clock.hasElapsed(KEEP_RESULT, start)) {

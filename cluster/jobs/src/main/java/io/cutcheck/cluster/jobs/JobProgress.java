@@ -6,5 +6,5 @@ package io.cutcheck.cluster.jobs;
  * @param question its place in the suite, or -1 if the text is about them all
  */
 public record JobProgress(int question, String text) {
-  static final JobProgress QUEUED = new JobProgress(-1, "queued");
+  public static final JobProgress QUEUED = new JobProgress(-1, "queued");
 }

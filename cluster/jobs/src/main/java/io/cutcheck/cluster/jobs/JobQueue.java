@@ -5,19 +5,17 @@ import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 
 /**
- * This node's jobs in memory, with a line for each class of work. It mirrors the node's queue in
- * the catalog. A job is <em>held</em> from when it is first heard of until it is released, so it
- * never runs twice at once on this node.
+ * The jobs that this machine has been granted, with a line for each class of work. A job is
+ * <em>held</em> until it is released, so it never runs twice at once here.
  */
 final class JobQueue {
   /** Each starts one job at a time, so a small run must not stand behind a large one. */
@@ -49,7 +47,6 @@ final class JobQueue {
     long changes;
     long cost;
     long costBeingStarted;
-    CheckId beingStarted;
 
     WaitingLine(Line which) {
       preferred =
@@ -60,11 +57,9 @@ final class JobQueue {
     }
   }
 
-  private final Set<CheckId> held = new HashSet<>();
+  private final Map<CheckId, QueuedJob> held = new LinkedHashMap<>();
   private final Map<Line, WaitingLine> lines = new EnumMap<>(Line.class);
   private final Map<Line, Semaphore> lengths = new EnumMap<>(Line.class);
-
-  private long keptBytes;
 
   JobQueue() {
     for (Line which : Line.values()) {
@@ -74,12 +69,25 @@ final class JobQueue {
   }
 
   /** False if it is held already. */
-  synchronized boolean hold(CheckId id) {
-    return held.add(id);
+  synchronized boolean hold(QueuedJob job) {
+    return held.putIfAbsent(job.id(), job) == null;
   }
 
-  synchronized void release(CheckId id) {
-    held.remove(id);
+  synchronized void release(QueuedJob job) {
+    held.remove(job.id(), job);
+  }
+
+  synchronized Optional<QueuedJob> find(CheckId id) {
+    return Optional.ofNullable(held.get(id));
+  }
+
+  synchronized List<QueuedJob> all() {
+    return List.copyOf(held.values());
+  }
+
+  /** How many are in line. */
+  synchronized int waiting() {
+    return lines.values().stream().mapToInt(line -> line.preferred.size()).sum();
   }
 
   synchronized int size() {
@@ -88,13 +96,14 @@ final class JobQueue {
 
   /** Puts a held job in line. */
   synchronized void enqueue(QueuedJob job, WorkClass workClass) {
+    job.enter(workClass == WorkClass.LONG ? HeldJob.Phase.PAUSED : HeldJob.Phase.WAITING);
     Line which = Line.of(job, workClass);
     WaitingLine line = lines.get(which);
     line.preferred.add(job);
     line.longestWaiting.add(job);
     line.changes++;
     line.cost += job.cost();
-    keptBytes += job.keptBytes();
+
     lengths.get(which).release();
   }
 
@@ -107,7 +116,7 @@ final class JobQueue {
               .getFirst();
       remove(line, job);
       line.costBeingStarted = job.cost();
-      line.beingStarted = job.id();
+
       return job;
     }
   }
@@ -120,31 +129,16 @@ final class JobQueue {
     return ServiceHistory.isRoundRobin(lines.get(which).taken - 1);
   }
 
-  /**
-   * The first checks that are in line, but for small ones, which hold little and soon have their
-   * turn.
-   */
-  synchronized List<QueuedJob> waitingUploads() {
-    return List.copyOf(lines.get(Line.UPLOAD).preferred);
-  }
-
-  /** Takes one of those out of line. False if it is being started. It stays held. */
+  /** Takes it out of line. False if it is in none, or is being started. It stays held. */
   synchronized boolean withdraw(QueuedJob job) {
-    WaitingLine line = lines.get(Line.UPLOAD);
-    boolean waiting = line.preferred.contains(job) && lengths.get(Line.UPLOAD).tryAcquire();
-    if (waiting) {
-      remove(line, line.preferred.ceiling(job));
+    for (Line which : Line.values()) {
+      WaitingLine line = lines.get(which);
+      if (line.preferred.contains(job) && lengths.get(which).tryAcquire()) {
+        remove(line, job);
+        return true;
+      }
     }
-    return waiting;
-  }
-
-  /** The jobs that were last taken, and are not yet admitted or put off. */
-  synchronized List<CheckId> beingStarted() {
-    return lines.values().stream().flatMap(line -> Stream.ofNullable(line.beingStarted)).toList();
-  }
-
-  synchronized void noLongerStarting(Line which) {
-    lines.get(which).beingStarted = null;
+    return false;
   }
 
   /** The job that was last taken is known to the scheduler now, or has been put off. */
@@ -156,25 +150,15 @@ final class JobQueue {
     return lines.get(which).cost + lines.get(which).costBeingStarted;
   }
 
-  /** The size of the traces that the waiting jobs hold. */
-  synchronized long keptBytes() {
-    return keptBytes;
-  }
-
   private void remove(WaitingLine line, QueuedJob job) {
     line.preferred.remove(job);
     line.longestWaiting.remove(job);
     line.cost -= job.cost();
-    keptBytes -= job.keptBytes();
   }
 
   /** Rises whenever the job that was last taken may no longer be the right one to start. */
   synchronized long changes(Line which) {
     return lines.get(which).changes;
-  }
-
-  synchronized void markAllChanged() {
-    lines.values().forEach(line -> line.changes++);
   }
 
   private static NavigableSet<QueuedJob> sortedBy(Comparator<ServiceHistory> order) {

@@ -3,11 +3,11 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.check.ChangeClaims;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobRequest;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -15,60 +15,57 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.Pack;
-import java.util.List;
 import java.util.Optional;
 
 /**
- * All that a node needs to work on a check, from one state of the catalog.
+ * All that a node or a worker needs to work on a check, from one state of the catalog.
  *
  * @param logs the file that has the run's logs, or null while they are lost
  * @param suiteId that of the suite's version, or zero for an ad-hoc query
  */
 public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId) {
-  /** Those of these checks that exist. */
-  public record Read(List<CheckId> ids) implements Query<List<JobRecord>> {
+  /** Empty if there is no such check. */
+  public record Read(CheckId id) implements Query<Optional<JobRecord>>, JobRequest {
     @Override
-    public List<JobRecord> read(Rows rows) {
-      return ids.stream().flatMap(id -> of(rows, id).stream()).toList();
+    public Optional<JobRecord> read(Rows rows) {
+      return of(rows, id);
+    }
+
+    @Override
+    public boolean isAbout(CheckId granted) {
+      return id.equals(granted);
     }
   }
 
   static Optional<JobRecord> of(Rows rows, CheckId id) {
-    return CheckTable.get(rows, id)
-        .map(
-            check -> {
-              RunRow run = RunTable.find(rows, id.run(), id.runId()).orElseThrow();
-              return new JobRecord(
-                  run,
-                  run.isLost() ? null : FileTable.locate(rows, run.logs()).file(),
-                  check,
-                  id.isAdHoc() ? 0 : SuiteTable.resolve(rows, id.name()).orElseThrow().id());
-            });
+    return CheckTable.get(rows, id).map(check -> of(rows, check));
+  }
+
+  public static JobRecord of(Rows rows, CheckRow check) {
+    CheckId id = check.id();
+    RunRow run = RunTable.find(rows, id.run(), id.runId()).orElseThrow();
+    return new JobRecord(
+        run,
+        run.isLost() ? null : FileTable.locate(rows, run.logs()).file(),
+        check,
+        id.isAdHoc() ? 0 : SuiteTable.resolve(rows, id.name()).orElseThrow().id());
   }
 
   /** As of the node's own position, which will do for whatever a compare-and-set guards. */
-  static Optional<JobRecord> recent(Catalog catalog, CheckId id) throws Unavailable {
-    return catalog.readRecent(new Read(List.of(id))).stream().findFirst();
+  public static Optional<JobRecord> recent(Catalog catalog, CheckId id) throws Unavailable {
+    return catalog.readRecent(new Read(id));
   }
 
-  CheckId id() {
+  public CheckId id() {
     return check.id();
   }
 
   /** Null if no job is left to do. */
-  JobClaim claim() {
+  public JobClaim claim() {
     return check.claim();
   }
 
   boolean hasSmallLogs() {
     return logs != null && run.logs().blob().bytes() <= Pack.MOST_BYTES_A_PART;
-  }
-
-  boolean isJobOf(String node) {
-    return check.hasJob() && check.claim().owner().equals(node);
-  }
-
-  ChangeClaims.Change changeTo(JobClaim wanted) {
-    return new ChangeClaims.Change(id(), claim(), wanted);
   }
 }

@@ -3,34 +3,31 @@ package io.cutcheck.cluster.jobs;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.ServiceHistory;
 import io.cutcheck.cluster.scheduling.WorkClass;
-import io.cutcheck.trace.Trace;
-import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** What this node remembers of a job between its attempts. For one thread at a time. */
+/**
+ * What this machine remembers of a job, for as long as it holds it. Only the volatile fields are
+ * for more than one thread at a time.
+ */
 final class QueuedJob {
-  /** A first check that comes from another node, or from before a restart, has waited already. */
-  private static final long HEAD_START_NANOS = Duration.ofHours(1).toNanos();
+  /** For so long, the record that came with the grant saves a read. */
+  private static final Duration TRUSTS_ITS_GRANT = Duration.ofSeconds(60);
 
-  /**
-   * A first check whose trace was not kept lets those that have theirs pass for so long. In strict
-   * order, most runs of an overloaded night would be parsed twice. It is short, since the run waits
-   * that much longer whenever its node is kept busy.
-   */
-  private static final long SETBACK_NANOS = Duration.ofSeconds(30).toNanos();
-
-  /** For so long, a job that was cancelled or moved may be started all the same. */
-  private static final Duration TRUSTS_ITS_UPLOAD = Duration.ofSeconds(60);
+  private static final Duration STUCK_AFTER = Duration.ofSeconds(1);
+  private static final Duration LATE_AFTER = Duration.ofSeconds(2);
 
   private final CheckId id;
+  private final long since;
+  private final long cost;
+  private final Clock clock;
   private final long queuedAtNanos;
   private final WorkClass usualClass;
   private final ServiceHistory history;
@@ -38,28 +35,32 @@ final class QueuedJob {
   /** The questions that have proved long, with the number of turns that each has had. */
   private final Map<Integer, Integer> turnsOfLongQuestions = new HashMap<>();
 
-  private boolean backedOff;
-  private boolean assists;
+  private JobRecord granted;
+  private boolean inDoubt;
+  private boolean counted;
+  private volatile Step step;
+  private volatile boolean ended;
+  private final AtomicBoolean wasLong = new AtomicBoolean();
 
-  /** What an upload on this node has handed over, until the first attempt. */
-  private RunFacts uploaded;
+  private record Step(HeldJob.Phase phase, long atNanos) {}
 
-  private SoftReference<Trace> trace;
-  private long cost;
-  private volatile JobRecord begun;
-
-  QueuedJob(CheckId id, JobOrigin origin, long nowNanos) {
-    this(id, origin, nowNanos, origin == JobOrigin.UPLOAD ? nowNanos - HEAD_START_NANOS : nowNanos);
+  /**
+   * @param inDoubt whether an attempt that nobody has counted may have killed its machine
+   */
+  QueuedJob(JobRecord granted, boolean inDoubt, long cost, Clock clock) {
+    this.granted = granted;
+    this.inDoubt = inDoubt;
+    this.cost = cost;
+    this.clock = clock;
+    id = granted.id();
+    since = granted.claim().since();
+    queuedAtNanos = clock.nanoTime();
+    usualClass = classFor(granted.claim().origin());
+    history = new ServiceHistory(queuedAtNanos);
+    step = new Step(HeldJob.Phase.WAITING, queuedAtNanos);
   }
 
-  private QueuedJob(CheckId id, JobOrigin origin, long nowNanos, long rankNanos) {
-    this.id = id;
-    this.queuedAtNanos = nowNanos;
-    this.usualClass = classFor(origin);
-    this.history = new ServiceHistory(rankNanos);
-  }
-
-  static WorkClass classFor(JobOrigin origin) {
+  private static WorkClass classFor(JobOrigin origin) {
     return switch (origin) {
       case AD_HOC -> WorkClass.AD_HOC;
       case UPLOAD -> WorkClass.UPLOAD;
@@ -67,71 +68,76 @@ final class QueuedJob {
     };
   }
 
-  /**
-   * The first check of a run that this node has just recorded. Its trace gives way if the heap is
-   * short.
-   */
-  static QueuedJob uploaded(
-      CheckId id, RunFacts run, Optional<Trace> trace, long cost, long nowNanos) {
-    var job =
-        new QueuedJob(
-            id,
-            JobOrigin.UPLOAD,
-            nowNanos,
-            trace.isPresent() ? nowNanos : nowNanos + SETBACK_NANOS);
-    job.uploaded = run;
-    job.cost = cost;
-    job.trace = trace.map(SoftReference::new).orElse(null);
-    return job;
+  /** The record that came with the grant, until an attempt has begun. */
+  Optional<JobRecord> justGranted() {
+    return Optional.ofNullable(granted)
+        .filter(_ -> !clock.hasElapsed(TRUSTS_ITS_GRANT, queuedAtNanos));
   }
 
-  /** The trace that the upload has handed over, once, if it is still here. */
-  Optional<Trace> takeTrace() {
-    Trace kept = trace != null ? trace.get() : null;
-    trace = null;
-    uploaded = null;
-    return Optional.ofNullable(kept);
+  void forgetGrant() {
+    granted = null;
   }
 
-  /**
-   * Whether another node has the job, and this one only shares the work, since it has the trace.
-   */
-  boolean assists() {
-    return assists;
+  /** Whether that is this job, and not a later one of the same check. */
+  boolean is(JobRecord record) {
+    return record.check().hasJob() && record.claim().since() == since;
   }
 
-  void setAssists(boolean value) {
-    assists = value;
+  boolean isInDoubt() {
+    return inDoubt;
   }
 
-  /** Its upload has counted the first attempt, and has left the job so. */
-  void setBegun(JobRecord record) {
-    begun = record;
+  void setCounted(boolean value) {
+    counted = value;
+    inDoubt = false;
   }
 
-  Optional<JobRecord> justBegun(Clock clock) {
-    return Optional.ofNullable(begun)
-        .filter(_ -> !clock.hasElapsed(TRUSTS_ITS_UPLOAD, queuedAtNanos));
-  }
-
-  /** True once, if this claim already counts the attempt that is about to start. */
-  boolean takeCountedAttempt(JobClaim claim) {
-    boolean counted = begun != null && begun.claim().equals(claim);
-    begun = null;
+  /** Whether the claim counts its last attempt here. */
+  boolean isCounted() {
     return counted;
   }
 
-  long keptBytes() {
-    return trace == null ? 0 : uploaded.memoryBytes();
+  void enter(HeldJob.Phase phase) {
+    if (step.phase != phase) {
+      step = new Step(phase, clock.nanoTime());
+    }
   }
 
-  /** What it adds to the backlog while it waits. That of a job from elsewhere is not known yet. */
+  /** What time has made of the phase that it last entered. */
+  HeldJob.Phase phase() {
+    Step last = step;
+    return switch (last.phase) {
+      case WAITING ->
+          clock.hasElapsed(STUCK_AFTER, last.atNanos) ? HeldJob.Phase.STUCK : last.phase;
+      case ENDING -> clock.hasElapsed(LATE_AFTER, last.atNanos) ? HeldJob.Phase.LATE : last.phase;
+      default -> last.phase;
+    };
+  }
+
+  /** True only the first time. */
+  boolean becomesLong() {
+    return !wasLong.getAndSet(true);
+  }
+
+  /** It is needed here no more. */
+  void end() {
+    ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  long since() {
+    return since;
+  }
+
   long cost() {
-    return uploaded == null ? 0 : cost;
+    return cost;
   }
 
   boolean isSmallUpload() {
-    return cost > 0 && Scheduler.isSmall(cost);
+    return Scheduler.isSmall(cost);
   }
 
   long queuedAtNanos() {
@@ -146,7 +152,7 @@ final class QueuedJob {
     return history;
   }
 
-  /** Takes in what the job has lost on other nodes. */
+  /** Takes in what the job has lost on other machines. */
   void learnFrom(JobClaim claim) {
     history.hasLostAtLeast(Duration.ofSeconds(claim.lostSeconds()));
   }
@@ -166,14 +172,5 @@ final class QueuedJob {
 
   void markLong(int question, boolean hadItsTurn) {
     turnsOfLongQuestions.merge(question, hadItsTurn ? 1 : 0, Integer::sum);
-  }
-
-  /** Whether it has sat out the {@link RetryPolicy}'s pause since its last attempt. */
-  boolean hasBackedOff() {
-    return backedOff;
-  }
-
-  void setBackedOff(boolean value) {
-    backedOff = value;
   }
 }

@@ -19,8 +19,20 @@ public final class RetryPolicy {
     return claim.failure() != null || claim.attempts() >= JobClaim.SET_ASIDE_AFTER_FAILURES;
   }
 
+  /**
+   * Whether an attempt must be counted first: a job that takes its machine down can't do so after.
+   */
+  static boolean isSuspect(JobClaim claim) {
+    return claim.attempts() > 0 || claim.failure() != null;
+  }
+
+  /** The first attempt was not counted when it began. */
   static JobClaim started(JobClaim claim) {
-    return claim.withAttempts(claim.attempts() + 1, claim.failure());
+    return claim.withAttempts(Math.max(1, claim.attempts()) + 1, claim.failure());
+  }
+
+  static JobClaim failed(JobClaim claim, String why) {
+    return claim.withAttempts(Math.max(1, claim.attempts()), why);
   }
 
   /** The attempt ended through no fault of the job's. */
@@ -28,7 +40,7 @@ public final class RetryPolicy {
     return claim.withAttempts(Math.max(0, claim.attempts() - 1), claim.failure());
   }
 
-  static Duration pause(JobClaim claim) {
+  public static Duration pause(JobClaim claim) {
     return FIRST_PAUSE.multipliedBy(1L << Math.min(claim.excessAttempts(), MOST_DOUBLINGS));
   }
 

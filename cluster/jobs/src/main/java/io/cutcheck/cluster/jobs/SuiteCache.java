@@ -5,7 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.JobRequest;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Unavailable;
@@ -50,7 +52,12 @@ public final class SuiteCache {
   }
 
   /** The text of a version, unless a rebuild has dropped it. */
-  public record ReadText(long id, String version) implements Query<Optional<String>> {
+  public record ReadText(long id, String version) implements Query<Optional<String>>, JobRequest {
+    @Override
+    public boolean isAbout(CheckId granted) {
+      return version.equals(granted.name());
+    }
+
     @Override
     public Optional<String> read(Rows rows) {
       return SuiteTable.resolve(rows, version)

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.Pack;
-import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;
@@ -44,7 +43,7 @@ public final class TraceLoader {
   /** Reading counts a string at so many times its size. */
   private static final int OVERCOUNT = 3;
 
-  private final RunStore store;
+  private final RunLogs store;
   private final long memoryBytes;
   private final long mostBytes;
   private final Cache<Blob, Trace> cache;
@@ -52,7 +51,7 @@ public final class TraceLoader {
   /**
    * @param memoryBytes the node's {@code --memory}
    */
-  public TraceLoader(RunStore store, long memoryBytes, long heapBytes) {
+  public TraceLoader(RunLogs store, long memoryBytes, long heapBytes) {
     this.store = store;
     this.memoryBytes = memoryBytes;
     // A stored run stays readable if only the option is lowered.

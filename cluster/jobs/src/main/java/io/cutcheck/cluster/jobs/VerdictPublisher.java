@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.RaiseAlarm;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.run.Validate;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * Stores verdicts and records them in the catalog, which makes them final. Nobody sees one before
  * that, and nothing replaces it after: a second result is only compared with it.
  */
-public final class VerdictPublisher {
+public final class VerdictPublisher implements JobResults {
   private static final Logger LOG = LoggerFactory.getLogger(VerdictPublisher.class);
 
   private static final int ATTEMPTS = 8;
@@ -60,7 +61,7 @@ public final class VerdictPublisher {
             .register(metrics);
   }
 
-  /** The verdicts so far. One that failed, and has been asked for again, is {@code running}. */
+  @Override
   public Optional<Report> stored(CheckRow check) throws IOException {
     FileSlice file = check.report();
     if (file == null) {
@@ -88,6 +89,17 @@ public final class VerdictPublisher {
       verdicts.add(retried ? verdict.withOutcome(new Outcome.Running("queued")) : verdict);
     }
     return report.withVerdicts(verdicts);
+  }
+
+  @Override
+  public void deliver(JobRecord before, Report result, Validation validation)
+      throws IOException, InterruptedException {
+    if (!publishWhole(before, result, validation)) {
+      if (validation != null) {
+        catalog.execute(new Validate(validation));
+      }
+      publish(before.id(), result);
+    }
   }
 
   /** Adds the report's final verdicts to the check, unless its run has gone. */

@@ -14,8 +14,6 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Member;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.TimeLimits;
@@ -26,7 +24,6 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -37,16 +34,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Has the JVM compile the engine before anybody waits for it. A new process needs some three times
  * as long for its first check. So a node that joins a working cluster first rehearses a job that a
- * peer is doing, and throws the result away. Until then it takes uploads only from an overloaded
- * cluster.
+ * peer is doing, and throws the result away. Until then it is given jobs only when no other machine
+ * has room.
  *
  * <p>A real job is used because generated runs exercise other code than the night's questions do.
  * If the cluster has no large job, nobody is waiting, and the node counts as warm at once.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final int SAMPLED_QUEUES = 16;
-  private static final int JOBS_A_QUEUE = 2;
+  private static final int SAMPLED_JOBS = 32;
 
   /** A run that is smaller in both ways is checked quickly even by a cold node. */
   private static final int LEAST_EVENTS = 200_000;
@@ -63,23 +59,22 @@ public final class WarmUp {
 
   private record Rehearsal(RunRow run, Suite suite) {}
 
-  /** The first few of a node's jobs that are no ad-hoc queries. */
-  public record SuiteJobs(String owner) implements Query<List<JobRecord>> {
+  /** The first few jobs that are no ad-hoc queries. */
+  public record SuiteJobs() implements Query<List<JobRecord>> {
     @Override
     public List<JobRecord> read(Rows rows) {
       return CheckTable.JOBS
-          .after(rows, JobOrigin.AD_HOC.ordinal(), owner)
+          .after(rows, JobOrigin.AD_HOC.ordinal())
           .map(entry -> entry.value().check())
-          .limit(QueueQueries.PAGE)
+          .limit(SAMPLED_JOBS)
           .filter(CheckId::isSuite)
-          .limit(JOBS_A_QUEUE)
           .map(id -> JobRecord.of(rows, id).orElseThrow())
           .toList();
     }
   }
 
   private final Catalog catalog;
-  private final Peers peers;
+
   private final Scheduler scheduler;
   private final TraceLoader loader;
   private final SuiteCache suites;
@@ -88,13 +83,12 @@ public final class WarmUp {
 
   public WarmUp(
       Catalog catalog,
-      Peers peers,
       Scheduler scheduler,
       TraceLoader loader,
       SuiteCache suites,
       CheckOptions options) {
     this.catalog = catalog;
-    this.peers = peers;
+
     this.scheduler = scheduler;
     this.loader = loader;
     this.suites = suites;
@@ -113,15 +107,11 @@ public final class WarmUp {
   }
 
   private Optional<Rehearsal> choose() throws Unavailable {
-    List<String> nodes = peers.sample(SAMPLED_QUEUES).stream().map(Member::id).toList();
-    Iterator<Long> lengths = catalog.readRecent(new QueueQueries.Lengths(nodes)).iterator();
-    for (String node : nodes.stream().filter(_ -> lengths.next() > 0).toList()) {
-      for (JobRecord job : catalog.readRecent(new SuiteJobs(node))) {
-        if (isLarge(job.run().facts())
-            && loader.fitsWithEase(job.run().facts())
-            && isHarmless(job.claim())) {
-          return Optional.of(new Rehearsal(job.run(), suites.of(job)));
-        }
+    for (JobRecord job : catalog.readRecent(new SuiteJobs())) {
+      if (isLarge(job.run().facts())
+          && loader.fitsWithEase(job.run().facts())
+          && isHarmless(job.claim())) {
+        return Optional.of(new Rehearsal(job.run(), suites.of(job)));
       }
     }
     return Optional.empty();

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.scheduling;
 
 import io.cutcheck.query.meter.SafePoint;
+import java.time.Duration;
 
 /** What a node's heavy work runs on. Tests replace it with one that spends virtual time. */
 public interface Processor {
@@ -18,4 +19,7 @@ public interface Processor {
 
   /** How much work a trace of this size is, in the unit of backlogs: about 200 for a full run. */
   long cost(long traceBytes);
+
+  /** How much computing this process has really been given so far. */
+  Duration timeGiven();
 }

@@ -2,10 +2,13 @@ package io.cutcheck.cluster.scheduling;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.cutcheck.query.meter.SafePoint;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,6 +25,9 @@ final class SystemProcessor implements Processor {
   private static final MethodHandle GETTID = function("gettid", FunctionDescriptor.of(JAVA_INT));
   private static final MethodHandle SETPRIORITY =
       function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private static final OperatingSystemMXBean SYSTEM_BEAN =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final HeapBrake brake = new HeapBrake();
 
@@ -65,6 +71,11 @@ final class SystemProcessor implements Processor {
   @Override
   public long cost(long traceBytes) {
     return 1 + (traceBytes >> 20);
+  }
+
+  @Override
+  public Duration timeGiven() {
+    return Duration.ofNanos(SYSTEM_BEAN.getProcessCpuTime());
   }
 
   private static void lowerPriority(int niceness) {

@@ -185,13 +185,14 @@ class LostWitnessTest {
     var rows = new RowFixtures(new MemoryCatalog());
     rows.addRun("run", List.of("a"));
     rows.addSuite("suite", SUITE, 1);
-    CheckId id = rows.assign("run", "suite", JobClaim.of("a", JobOrigin.BACKGROUND));
+    CheckId id = rows.assign("run", "suite", JobClaim.of(JobOrigin.BACKGROUND));
     rows.update(id, check -> check.with(null, recorded));
     var scheduler = new Scheduler(1, 1 << 30, Processor.SYSTEM, Clock.SYSTEM);
     try (Permit permit = scheduler.request(WorkClass.RECHECK, 1, 1)) {
       var attempt =
           new JobAttempt(
-              new QueuedJob(id, JobOrigin.BACKGROUND, 0),
+              new QueuedJob(
+                  JobRecord.recent(rows.catalog(), id).orElseThrow(), false, 1, Clock.SYSTEM),
               JobRecord.recent(rows.catalog(), id).orElseThrow(),
               Optional.empty(),
               Suite.parse(SUITE),

@@ -94,7 +94,7 @@ class SuiteCacheTest {
     SuiteLoans.during(() -> assertThat(suites.suite("c@v1")).isPresent());
     var rows = new RowFixtures(catalog);
     rows.addRun("run", List.of("a"));
-    CheckId id = rows.assign("run", "c", JobClaim.of("a", JobOrigin.BACKGROUND));
+    CheckId id = rows.assign("run", "c", JobClaim.of(JobOrigin.BACKGROUND));
     assertThat(suites.heapOf(JobRecord.recent(catalog, id).orElseThrow())).isGreaterThan(20 << 20);
   }
 

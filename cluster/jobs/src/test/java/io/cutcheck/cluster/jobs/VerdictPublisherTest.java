@@ -52,7 +52,7 @@ class VerdictPublisherTest {
     publisher = new VerdictPublisher(catalog, node.store(), writer, new SimpleMeterRegistry());
     node.addRun("run", "logs");
     node.rows().addSuite("suite", "", 2);
-    id = node.rows().assign("run", "suite", claim(LoneNode.ID, JobOrigin.UPLOAD, 4, null));
+    id = node.rows().assign("run", "suite", claim(JobOrigin.UPLOAD, 4, null));
   }
 
   @AfterEach
@@ -64,11 +64,11 @@ class VerdictPublisherTest {
   void partialResultsAddUpAndALateOneTakesNothingBack() throws Exception {
     publisher.publish(id, report(held(1), RUNNING));
     assertThat(check().claim().attempts()).isEqualTo(1);
-    assertThat(node.rows().jobsOf(LoneNode.ID)).hasSize(1);
+    assertThat(node.rows().jobs()).hasSize(1);
     publisher.publish(id, report(RUNNING, NEVER));
     publisher.publish(id, report(held(1), RUNNING));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
-    assertThat(node.rows().jobsOf(LoneNode.ID)).isEmpty();
+    assertThat(node.rows().jobs()).isEmpty();
     assertThat(alarms()).isEmpty();
   }
 
@@ -228,7 +228,7 @@ class VerdictPublisherTest {
     CheckId earlier = id;
     catalog.execute(new DeleteRun(node.rows().now(), "run"));
     node.addRun("run", "later logs");
-    id = node.rows().assign("run", "suite", JobClaim.of(LoneNode.ID, JobOrigin.UPLOAD));
+    id = node.rows().assign("run", "suite", JobClaim.of(JobOrigin.UPLOAD));
 
     publisher.publish(earlier, report(NEVER, NEVER));
 

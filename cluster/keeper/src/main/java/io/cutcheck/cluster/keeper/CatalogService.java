@@ -14,6 +14,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Receipt;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class CatalogService implements AutoCloseable {
   private final WatchPoller poller;
   private final ArchiveCheck archiveCheck;
   private final CatalogClient client;
+  private final KeeperChoice keepers;
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
   private volatile boolean wasReady;
 
@@ -94,7 +96,7 @@ public final class CatalogService implements AutoCloseable {
     KeeperRows.serve(context);
     heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
-    var keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
+    keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
     archiveCheck = new ArchiveCheck(around.archive(), keepers, heard, poller, shared);
     client = new CatalogClient(context, keepers, heard, poller, archiveCheck);
@@ -148,6 +150,27 @@ public final class CatalogService implements AutoCloseable {
 
   public Catalog catalog() {
     return client;
+  }
+
+  /** A keeper goes to the leader, and any other node to its keeper. */
+  public LeaderRoute route() {
+    return new LeaderRoute() {
+      @Override
+      public Optional<Object> term() {
+        return election.role() instanceof Leader leader && leader.obstacle() == null
+            ? Optional.of(leader)
+            : Optional.empty();
+      }
+
+      @Override
+      public Optional<String> next() {
+        Optional<String> next =
+            context.keepers().hasSelf()
+                ? Optional.ofNullable(election.role().leader()).map(Upstream::node)
+                : keepers.first();
+        return next.filter(node -> !context.peers().isSelf(node));
+      }
+    };
   }
 
   /** For the catalog's {@link Catalog#position}. It costs no traffic. */

@@ -75,6 +75,10 @@ final class KeeperChoice {
     }
   }
 
+  Optional<String> first() {
+    return order().stream().findFirst();
+  }
+
   /** One attempt. */
   <Q, A> A call(LogCall<Q, A> call, Q question) throws IOException, InterruptedException {
     return call(current(), call, question);

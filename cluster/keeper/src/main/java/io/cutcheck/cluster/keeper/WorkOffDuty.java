@@ -5,7 +5,7 @@ import io.cutcheck.cluster.catalog.order.WorkOff;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 
-/** Adds a few steps of orders, expiry and dealing out to each block, while any is due. */
+/** Adds a few steps of orders and expiry to each block, while any is due. */
 final class WorkOffDuty {
 
   /**

@@ -107,7 +107,7 @@ final class FarmFill {
     }
     Written reports = write("report of ", names);
     var items = new ArrayList<Publish.Item>();
-    for (UploadOutcome run : execute(new Upload(logs.file, "n0", runs, true))) {
+    for (UploadOutcome run : execute(new Upload(logs.file, runs))) {
       items.add(
           new Publish.Item(
               run.check().id(), null, reports.parts.get(items.size()), PASSED, List.of()));

@@ -26,6 +26,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.Origin.Target;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
@@ -156,7 +157,7 @@ final class LogBenchmark implements Origin {
             Map.of("build", batch),
             Map.of(),
             List.of());
-    UploadOutcome uploaded = catalog.run(new Upload(logs, "n3", List.of(run))).getFirst();
+    UploadOutcome uploaded = catalog.run(new Upload(logs, List.of(run))).getFirst();
     if (uploaded.kind() != UploadOutcome.Kind.CREATED) {
       throw new Unavailable("the upload was answered with " + uploaded);
     }

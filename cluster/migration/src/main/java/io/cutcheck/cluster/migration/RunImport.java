@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -20,7 +21,6 @@ import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.migration.OldRecords.Check;
-import io.cutcheck.cluster.migration.OldRecords.Claim;
 import io.cutcheck.cluster.migration.OldRecords.Run;
 import io.cutcheck.cluster.migration.OldTree.Znode;
 import java.util.List;
@@ -102,9 +102,8 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
     if (!check.needsJob()) {
       return check;
     }
-    // The catalog deals out the jobs of an owner that is not up.
-    Claim job = old.claim() == null ? new Claim("", JobOrigin.BACKGROUND) : old.claim();
-    return check.with(new JobClaim(job.owner(), job.lane(), 0, null, false, 0, FIRST_BLOCK));
+    JobOrigin origin = old.claim() == null ? JobOrigin.BACKGROUND : old.claim().lane();
+    return check.with(new JobClaim(origin, Wishes.THE_RUN, 0, null, 0, FIRST_BLOCK));
   }
 
   /** 1.0 said so only in the report, so none counts as confirmed until that has been read. */

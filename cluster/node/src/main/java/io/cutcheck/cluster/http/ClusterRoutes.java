@@ -26,6 +26,7 @@ public record ClusterRoutes(
     Catalog catalog,
     Peers peers,
     Coordination coordination,
+    IntSupplier workers,
     IntSupplier copies,
     Supplier<Optional<String>> obstacle,
     Supplier<NodeStatus> status,
@@ -98,7 +99,8 @@ public record ClusterRoutes(
             .put("runs", runs)
             .put(
                 "set_aside", heard.values().stream().mapToInt(NodeStatus::setAside).max().orElse(0))
-            .put("jobs", heard.values().stream().mapToInt(NodeStatus::jobs).sum())
+            .put("jobs", figures.jobs())
+            .put("workers", workers.getAsInt())
             .putPOJO("alarms", figures.alarms())
             .putPOJO(
                 "replicas",

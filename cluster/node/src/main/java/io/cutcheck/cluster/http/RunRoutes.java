@@ -14,13 +14,15 @@ import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.peer.HttpJson;
+import io.cutcheck.cluster.queue.QueueRelay;
+import io.cutcheck.cluster.queue.QueueView;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
 import java.util.ArrayList;
 
 /** {@code /v1/runs}: listing, describing, fetching, pinning and deleting stored runs. */
-public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) {
+public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store, QueueRelay queue) {
   private static final String TAR = "application/x-tar";
   private static final int PAGE = 1000;
 
@@ -98,8 +100,8 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store) 
     for (DescribeRun.CheckState check : found.checks()) {
       var json = checks.addObject().put("suite", check.suite());
       json.put("finished", check.finished()).put("cancelled", check.cancelled());
-      if (check.owner() != null) {
-        json.put("owner", check.owner());
+      if (check.job() != null) {
+        json.put("owner", queue.view(check.job()).map(QueueView::holder).orElse(""));
       }
     }
     call.reply(200, answer.putPOJO("running_queries", found.runningQueries()));

@@ -26,7 +26,7 @@ public record WorkRoutes(
     long space = settings.querySpaceBytes();
     new SuiteRoutes(catalog, lookup, Math.max(LEAST_SUITE_BYTES, space)).addTo(routes);
     new SourceRoutes(sources).addTo(routes);
-    new RunRoutes(catalog, lookup, store).addTo(routes);
+    new RunRoutes(catalog, lookup, store, jobs.queue()).addTo(routes);
     new UploadRoutes(
             lookup, store, sources, services.intake(), jobs.stages(), settings.limits().logBytes())
         .addTo(routes);

@@ -1,17 +1,15 @@
 package io.cutcheck.cluster.services;
 
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.Unavailable;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What a node does when it is told to stop, so that nobody waits for it afterwards. It begins no
- * more uploads, copies or jobs, and gives its waiting jobs to others. The uploads and first checks
- * that it has begun it finishes, since that is quicker than beginning them again. Other jobs
- * publish the verdicts that they have, and move then, or if nobody waits for them, when the node
- * leaves.
+ * more uploads, copies or jobs, and gives its waiting jobs back. The uploads and first checks that
+ * it has begun it finishes, since that is quicker than beginning them again. Other jobs publish the
+ * verdicts that they have, and go back then.
  */
 public record Handover(NodeServices node, Clock clock) {
   private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -24,16 +22,15 @@ public record Handover(NodeServices node, Clock clock) {
   /** A peer needs about half of it for a full-size run, unless that has to wait there. */
   private static final Duration FOR_PEERS = Duration.ofSeconds(10);
 
+  private static final Duration TO_BE_HEARD = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(100);
 
   public void run() throws InterruptedException {
     long start = clock.nanoTime();
     node.jobs().dispatcher().stop();
     node.uploads().stop();
-    boolean inTouch = giveAwayWaitingJobs();
-    while (inTouch && hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
+    while (hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
       clock.sleep(POLL);
-      inTouch = giveAwayWaitingJobs();
     }
     node.uploads().forwarder().leave();
     node.jobs().executor().stopAll();
@@ -42,28 +39,17 @@ public record Handover(NodeServices node, Clock clock) {
             && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
       clock.sleep(POLL);
     }
-    if (inTouch) {
-      giveAwayWaitingJobs();
-    }
+    node.jobs().leases().awaitHeard(TO_BE_HEARD);
     LOG.info("handed over in {} ms", clock.since(start).toMillis());
   }
 
+  /** Nothing could be finished while the catalog is out of reach. */
   private boolean hasWorkToFinish(long start) {
+    if (node.jobs().leases().hasLostTouch()) {
+      return false;
+    }
     return node.uploads().hasOwnUploads()
         || node.jobs().dispatcher().isAtFirstCheck()
         || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
-  }
-
-  /** False if the catalog is out of reach. Then nothing could be finished either. */
-  private boolean giveAwayWaitingJobs() throws InterruptedException {
-    try {
-      if (node.jobs().dispatcher().jobs() > 0) {
-        node.jobs().takeover().giveAwayWaitingJobs(node.jobs().dispatcher()::isUnderWay);
-      }
-      return true;
-    } catch (Unavailable e) {
-      LOG.warn("can't hand over: {}", e.getMessage());
-      return false;
-    }
   }
 }

@@ -5,7 +5,7 @@ import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.jobs.CheckingSettings;
-import io.cutcheck.cluster.jobs.SuccessorBids;
+import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.reports.OnDemandViews;
@@ -28,7 +28,6 @@ import io.cutcheck.cluster.upload.UploadRecorder;
 import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.cluster.upload.UploadValidator;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.Closeable;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -43,12 +42,14 @@ public record NodeServices(
       Processor processor,
       Catalog catalog,
       Peers peers,
+      LeaderRoute route,
       RunStore store,
       MeterRegistry metrics,
       BackgroundTasks tasks) {
     Clock clock = tasks.clock();
     var jobs =
-        JobServices.create(settings, search, processor, catalog, peers, store, metrics, tasks);
+        JobServices.create(
+            settings, search, processor, catalog, peers, route, store, metrics, tasks);
     Scheduler scheduler = jobs.scheduler();
     var validator = new UploadValidator(scheduler, jobs.loader(), settings.limits(), jobs.stages());
     var pipeline =
@@ -88,10 +89,10 @@ public record NodeServices(
     return intake.router();
   }
 
-  /** Starts on this node's jobs. It can read files by now. Closing the result ends the watch. */
-  public Closeable start(BackgroundTasks tasks) {
+  /** Starts on this node's jobs. It can read files by now. */
+  public void start(BackgroundTasks tasks) {
     uploads().larger().announceOnceFounded(tasks);
-    return jobs.start(uploads().admission()::isFree);
+    jobs.start();
   }
 
   /** The calls of other nodes that these parts answer. */
@@ -99,8 +100,6 @@ public record NodeServices(
     Stream<PeerEndpoint> own =
         Stream.of(
             intake.endpoint(),
-            PeerEndpoint.get(
-                SuccessorBids.PATH, _ -> uploads().admission().backlogWithOneMoreRun()),
             PeerEndpoint.get(LargerNodes.PATH, _ -> uploads().larger().own()),
             PeerEndpoint.get("/peer/backlog", _ -> uploads().admission().backlog()),
             PeerEndpoint.post(

@@ -6,8 +6,6 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
-import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
-import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
@@ -96,32 +94,20 @@ public record PackPipeline(
 
   private Map<ArrivedUpload, PackReceipt> record(List<Accepted> all, boolean oneFile)
       throws IOException, InterruptedException {
-    var jobs = new HashMap<ArrivedUpload, Reservation>();
-    all.forEach(run -> jobs.put(run.upload(), dispatcher.reserve(run.upload().request().run())));
-    try {
-      var receipts = new HashMap<ArrivedUpload, PackReceipt>();
-      for (PackRecorder.Recorded run :
-          new PackRecorder(recorder, tasks.random()).record(all, oneFile)) {
-        ArrivedUpload upload = run.run().upload();
-        receipts.put(upload, receipt(run, jobs.get(upload)));
-      }
-      return receipts;
-    } finally {
-      all.forEach(run -> jobs.get(run.upload()).close());
+    var receipts = new HashMap<ArrivedUpload, PackReceipt>();
+    for (PackRecorder.Recorded run :
+        new PackRecorder(recorder, tasks.random()).record(all, oneFile)) {
+      receipts.put(run.run().upload(), receipt(run));
     }
+    return receipts;
   }
 
-  private static PackReceipt receipt(PackRecorder.Recorded recorded, Reservation job)
-      throws Unavailable {
+  private static PackReceipt receipt(PackRecorder.Recorded recorded) throws Unavailable {
     UploadOutcome outcome = recorded.outcome();
     if (!outcome.acknowledges()) {
       return new PackReceipt(null, outcome.why());
     }
-    if (recorded.file() != null && outcome.check() != null) {
-      job.begun(
-          new JobRecord(outcome.run(), recorded.file().row(), outcome.check(), outcome.suiteId()),
-          recorded.run().trace());
-    }
+
     return new PackReceipt(UploadPipeline.acknowledge(outcome, List.of()), null);
   }
 }

@@ -121,6 +121,6 @@ record PackRecorder(UploadRecorder recorder, RandomGenerator random) {
           recorder.entry(
               run.upload().request(), sameAs, slices.get(entries.size()), facts, content));
     }
-    return new Upload(file, recorder.peers().self().id(), entries, true);
+    return new Upload(file, entries);
   }
 }

@@ -96,19 +96,6 @@ public final class UploadAdmission {
         : UploadForwarder.FULL;
   }
 
-  /** For a node that chooses where a first check will be done soonest. */
-  public long backlogWithOneMoreRun() throws Unavailable {
-    if (!takesRuns() || !warm.getAsBoolean()) {
-      throw new Unavailable("this node takes no runs now");
-    }
-    return forwardingLoad.effectiveBacklog(speed.scale(queued() + PeerSelector.ONE_RUN));
-  }
-
-  /** Whether it is fit for work, and no upload would wait here. */
-  public boolean isFree() {
-    return takesRuns() && warm.getAsBoolean() && forwardingLoad.effectiveBacklog(queued()) == 0;
-  }
-
   /**
    * What this node adds to its backlog when it asks whether to pass an upload on. A run that is
    * lost with ZooKeeper's leader has to wait for the election before it can start again. So the

@@ -6,7 +6,6 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobDispatcher;
-import io.cutcheck.cluster.jobs.JobDispatcher.Reservation;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
@@ -73,9 +72,8 @@ public record UploadPipeline(
       UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
       throws RejectedRun, IOException, InterruptedException {
     try (Prepared prepared =
-            tar.<Prepared, RejectedRun, InterruptedException>read(
-                file -> prepare(upload, tar, file, lost != null, estimate, queued));
-        Reservation job = dispatcher.reserve(upload.run())) {
+        tar.<Prepared, RejectedRun, InterruptedException>read(
+            file -> prepare(upload, tar, file, lost != null, estimate, queued))) {
       CrashPoint.UPLOAD_VALIDATED.reach();
       ValidatedRun valid = prepared.valid();
       if (lost != null && !lost.facts().tar().equals(prepared.stored().blob())) {
@@ -93,9 +91,7 @@ public record UploadPipeline(
         CrashPoint.UPLOAD_RECORDED.reach();
         stages.end(Stage.STORING, prepared.validatedAt());
       }
-      if (outcome.check() != null) {
-        job.recorded(outcome.run(), outcome.check().id(), valid.trace());
-      }
+
       return Optional.of(outcome);
     }
   }

@@ -136,8 +136,7 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   /** An acknowledgement, or word that another run has the name. */
   private UploadOutcome commit(StoredFile file, RunUpload upload, FileSlice confirmed)
       throws Unavailable {
-    UploadOutcome outcome =
-        catalog.execute(new Upload(file, peers.self().id(), List.of(upload))).getFirst();
+    UploadOutcome outcome = catalog.execute(new Upload(file, List.of(upload))).getFirst();
     logAcknowledgement(outcome, confirmed);
     return switch (outcome.kind()) {
       case CREATED, SAME, NAME_TAKEN -> outcome;

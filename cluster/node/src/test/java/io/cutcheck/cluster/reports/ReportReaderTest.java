@@ -21,6 +21,7 @@ import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import io.cutcheck.cluster.simulation.SimulatedLeadership;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreSettings;
@@ -132,6 +133,7 @@ class ReportReaderTest {
             Processor.SYSTEM,
             node.catalog(),
             node.peers(),
+            new SimulatedLeadership(node.tasks().clock()).routeOf(node),
             RunStore.open(
                 folder, terms, Optional.empty(), node.catalog(), node.peers(), node.tasks()),
             new SimpleMeterRegistry(),

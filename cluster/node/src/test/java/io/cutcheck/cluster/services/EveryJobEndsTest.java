@@ -50,7 +50,7 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
           List<Future<Void>> uploads = keepUploading(cluster, night);
 
           assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), List.of(job))).isTrue();
@@ -89,7 +89,7 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
           assertThat(night.endWithin(MOST_WORK_A_JOB, List.of(job))).isTrue();
           Duration before = workDone(cluster, night);
 
@@ -126,7 +126,7 @@ class EveryJobEndsTest {
           night.store(3);
           var jobs = new ArrayList<CheckId>();
           for (int i = 0; i < 3; i++) {
-            jobs.add(night.assign("stored-" + i, claim("n" + i % 2, BACKGROUND, 0, null)));
+            jobs.add(night.assign("stored-" + i, claim(BACKGROUND, 0, null)));
           }
           assertThat(night.endWithin(MOST_WORK_A_JOB.multipliedBy(2), jobs)).isTrue();
           assertThat(workDone(cluster, night)).isLessThan(MOST_WORK_A_JOB.multipliedBy(2));
@@ -140,15 +140,22 @@ class EveryJobEndsTest {
         FOR_ONE_CHECK,
         (cluster, night) -> {
           night.store(1);
-          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
-          for (String next : List.of("n1", "n2")) {
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
+          for (int moves = 0; moves < 2; moves++) {
+            String holder = night.awaitHolder(job);
             cluster.clock().sleep(Duration.ofSeconds(12));
-            night.rows().update(job, check -> check.with(check.claim().movedTo(next)));
+            night
+                .worker(holder)
+                .jobs()
+                .dispatcher()
+                .end(job, night.rows().check(job).claim().since());
+            cluster.clock().sleep(Duration.ofMillis(200));
           }
           cluster.clock().sleep(Duration.ofSeconds(8));
 
           assertThat(night.rows().check(job).claim().lostSeconds()).isBetween(20L, 32L);
-          assertThat(night.worker("n2").jobs().scheduler().protectedMemory()).isPositive();
+          assertThat(night.worker(night.awaitHolder(job)).jobs().scheduler().protectedMemory())
+              .isPositive();
         });
   }
 
@@ -162,7 +169,7 @@ class EveryJobEndsTest {
         cluster -> {
           try (var night = new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, 2)) {
             night.store(1);
-            var claim = claim("n0", BACKGROUND, 0, null).havingLost(400);
+            var claim = claim(BACKGROUND, 0, null).havingLost(400);
             CheckId job = night.assign("stored-0", claim);
 
             assertThat(night.endWithin(onTheSlowestCore.multipliedBy(3), List.of(job))).isTrue();
@@ -188,7 +195,7 @@ class EveryJobEndsTest {
           try (var night =
               new SimulatedNight(cluster, 3, FOR_ONE_CHECK, times, questions, speeds)) {
             night.store(1);
-            CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+            CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
             assertThat(night.endWithin(Duration.ofMinutes(15), List.of(job))).isTrue();
             seconds.set(workDone(cluster, night).toSeconds());
           }
@@ -214,12 +221,12 @@ class EveryJobEndsTest {
         (cluster, night) -> {
           int arrivals = 120;
           night.store(arrivals);
-          CheckId first = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+          CheckId first = night.assign("stored-0", claim(BACKGROUND, 0, null));
           var newer = new ArrayDeque<CheckId>();
           boolean ended = false;
           for (int i = 1; i < arrivals && !ended; i++) {
             ended = night.endWithin(Duration.ofSeconds(7), List.of(first));
-            newer.add(night.assign("stored-" + i, claim("n" + i % 2, BACKGROUND, 0, null)));
+            newer.add(night.assign("stored-" + i, claim(BACKGROUND, 0, null)));
             if (newer.size() > mostOpen) {
               night
                   .rows()

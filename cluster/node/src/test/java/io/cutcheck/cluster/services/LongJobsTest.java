@@ -54,8 +54,7 @@ class LongJobsTest {
 
   private static List<CheckId> giveJobsToFirstNode(SimulatedNight night, int crashes) {
     return IntStream.range(0, JOBS)
-        .mapToObj(
-            i -> night.assign("stored-" + i, claim("n0", JobOrigin.BACKGROUND, crashes, null)))
+        .mapToObj(i -> night.assign("stored-" + i, claim(JobOrigin.BACKGROUND, crashes, null)))
         .toList();
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.jimfs.Jimfs;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.HeldJob;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import io.cutcheck.cluster.simulation.RowFixtures;
@@ -152,6 +153,7 @@ final class SimulatedNight implements AutoCloseable {
     var worker =
         new SimulatedWorker(
             node,
+            cluster.leadership().routeOf(node),
             new SimulatedProcessor(node, times, slowness.get(id)),
             other,
             disks.getPath("/" + id),
@@ -201,7 +203,24 @@ final class SimulatedNight implements AutoCloseable {
     return worker(id).node().call(() -> worker(id).answer(run, null, tar, COPYING, clientHasGone));
   }
 
-  /** Gives a node the check of a stored run. */
+  /** The jobs that this node means to finish. */
+  List<CheckId> jobsOf(String id) {
+    return worker(id).jobs().dispatcher().held().stream().map(HeldJob::check).toList();
+  }
+
+  /** Waits until one of the running nodes computes the job, and returns it. */
+  String awaitHolder(CheckId job) throws InterruptedException {
+    while (true) {
+      for (SimulatedWorker worker : workers.values()) {
+        if (worker.node().isRunning() && worker.jobs().executor().progress(job).isPresent()) {
+          return worker.node().id();
+        }
+      }
+      clock.sleep(CLIENT_LOOKS_EVERY);
+    }
+  }
+
+  /** Queues the check of a stored run. */
   CheckId assign(String run, JobClaim claim) {
     return rows().assign(run, SUITE, claim);
   }

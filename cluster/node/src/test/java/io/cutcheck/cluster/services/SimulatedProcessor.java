@@ -30,6 +30,8 @@ final class SimulatedProcessor implements Processor {
   private double workedSeconds;
   private long copyingUntilNanos;
   private long copiedNanos;
+  private long givenNanos;
+  private double share = 1;
 
   SimulatedProcessor(SimulatedNode node, Times times, double slowness) {
     this.node = node;
@@ -80,6 +82,16 @@ final class SimulatedProcessor implements Processor {
     return FULL_SIZE_COST;
   }
 
+  @Override
+  public Duration timeGiven() {
+    return Duration.ofNanos(givenNanos + copiedNanos);
+  }
+
+  /** From now on its process gets only this share of the core. */
+  void throttle(double part) {
+    share = part;
+  }
+
   private static boolean isReading() {
     return StackWalker.getInstance()
         .walk(frames -> frames.anyMatch(at -> at.getClassName().endsWith(".trace.Traces")));
@@ -97,6 +109,8 @@ final class SimulatedProcessor implements Processor {
         throw new CancellationException("the node was killed");
       }
       long nanos = Math.max(0, BETWEEN_SAFE_POINTS.toNanos() - (copiedNanos - copiedBefore));
+      nanos = (long) (nanos * share);
+      givenNanos += nanos;
       double cold = 1 + COLD_SLOWDOWN * Math.exp(-workedSeconds / WARMING_SECONDS);
       double seconds = nanos / 1e9 / slowness / cold;
       done += seconds;

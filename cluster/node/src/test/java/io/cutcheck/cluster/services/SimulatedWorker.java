@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.CheckingSettings;
+import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.ReceivedUpload;
@@ -48,6 +49,7 @@ final class SimulatedWorker {
 
   SimulatedWorker(
       SimulatedNode node,
+      LeaderRoute route,
       SimulatedProcessor processor,
       Machine machine,
       Path disk,
@@ -70,6 +72,7 @@ final class SimulatedWorker {
             processor,
             node.catalog(),
             node.peers(),
+            route,
             store,
             new SimpleMeterRegistry(),
             node.tasks());

@@ -26,19 +26,19 @@ class StrandedJobsTest {
     void play(SimulatedCluster cluster, SimulatedNight night) throws Exception;
   }
 
-  /** No thief would take these: each has failed once, and was sent there to be tried again. */
   @Test
-  void membersThatNeverBecomeReadyPassTheirJobsOn() {
+  void membersThatNeverBecomeReadyHoldUpNoJob() {
     play(
         3,
         QUICK,
-        (_, night) -> {
+        (cluster, night) -> {
           night.startUnready("u0");
           night.startUnready("u1");
+          cluster.leadership().elect(cluster.node("u0"));
           List<CheckId> jobs =
               List.of(
-                  night.assign("stored-0", claim("u0", BACKGROUND, 1, "a bug")),
-                  night.assign("stored-1", claim("u1", UPLOAD, 1, "a bug")));
+                  night.assign("stored-0", claim(BACKGROUND, 1, "a bug")),
+                  night.assign("stored-1", claim(UPLOAD, 1, "a bug")));
           assertThat(night.endWithin(SOON, jobs)).isTrue();
         });
   }
@@ -48,10 +48,12 @@ class StrandedJobsTest {
     play(
         3,
         QUICK,
-        (_, night) -> {
-          var scheduler = night.worker("n0").jobs().scheduler();
+        (cluster, night) -> {
+          cluster.clock().sleep(Duration.ofSeconds(2));
+          var scheduler =
+              night.worker(night.rows().replicasOf("stored-0").getFirst()).jobs().scheduler();
           try (Permit _ = scheduler.request(WorkClass.READ, scheduler.memoryBytes(), 0)) {
-            CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+            CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
             assertThat(night.endWithin(SOON, List.of(job))).isTrue();
           }
         });
@@ -70,7 +72,7 @@ class StrandedJobsTest {
                 .filter(to -> !to.equals(from))
                 .forEach(to -> cluster.network().cut(from, to));
           }
-          CheckId job = night.assign("stored-0", claim(replicas.getFirst(), BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
           assertThat(night.endWithin(Duration.ofSeconds(90), List.of(job))).isTrue();
         });
   }
@@ -81,13 +83,10 @@ class StrandedJobsTest {
         3,
         QUICK,
         (cluster, night) -> {
-          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 12, null));
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 12, null));
           assertThat(night.endWithin(SOON, List.of(job))).isFalse();
 
-          cluster.nodes().stream()
-              .skip(1)
-              .forEach(node -> night.worker(node.id()).services().uploads().admission().stop());
-          night.assign(job.run(), JobClaim.of("n0", BACKGROUND));
+          night.assign(job.run(), JobClaim.of(BACKGROUND));
           assertThat(night.endWithin(SOON, List.of(job))).isTrue();
         });
   }
@@ -98,12 +97,12 @@ class StrandedJobsTest {
         3,
         new Times(Duration.ofMillis(100), Duration.ofMinutes(5)),
         (cluster, night) -> {
-          CheckId job = night.assign("stored-0", claim("n0", BACKGROUND, 0, null));
+          CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
           for (int restarts = 0; restarts < 6; restarts++) {
             cluster.clock().sleep(Duration.ofSeconds(10));
-            JobClaim claim = night.rows().check(job).claim();
-            assertThat(claim.attempts()).isOne();
-            night.restart(claim.owner());
+            assertThat(night.rows().check(job).claim().attempts()).isLessThanOrEqualTo(2);
+            assertThat(night.rows().check(job).claim().isSetAside()).isFalse();
+            night.restart(night.awaitHolder(job));
           }
         });
   }

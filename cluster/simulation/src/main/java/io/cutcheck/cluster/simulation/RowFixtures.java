@@ -26,8 +26,8 @@ import java.util.function.UnaryOperator;
 /** Writes runs, suites and jobs straight into a catalog, for tests that start from them. */
 public record RowFixtures(MemoryCatalog catalog) {
   /** The claim of a job that has had so many attempts. */
-  public static JobClaim claim(String owner, JobOrigin origin, int attempts, String failure) {
-    return JobClaim.of(owner, origin).withAttempts(attempts, failure);
+  public static JobClaim claim(JobOrigin origin, int attempts, String failure) {
+    return JobClaim.of(origin).withAttempts(attempts, failure);
   }
 
   /** Stores the first version of a suite, and returns its exact name. */
@@ -89,8 +89,8 @@ public record RowFixtures(MemoryCatalog catalog) {
     return catalog.inspect(rows -> CheckTable.get(rows, id)).orElseThrow();
   }
 
-  public List<CheckId> jobsOf(String node) {
-    return catalog.inspect(rows -> CheckTable.JOBS.values(rows, node).map(Job::check).toList());
+  public List<CheckId> jobs() {
+    return catalog.inspect(rows -> CheckTable.JOBS.values(rows).map(Job::check).toList());
   }
 
   /** A call that a client sends at this moment. */

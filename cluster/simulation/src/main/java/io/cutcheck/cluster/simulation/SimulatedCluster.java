@@ -31,6 +31,7 @@ public final class SimulatedCluster {
   private final VirtualTimeScheduler scheduler;
   private final SimulatedZooKeeper zooKeeper;
   private final SimulatedKeepers keepers = new SimulatedKeepers();
+  private final SimulatedLeadership leadership;
   private final SimulatedNetwork network = new SimulatedNetwork(this);
   private final SortedMap<String, SimulatedNode> nodes = new TreeMap<>();
   private final OrderedThreads clientThreads;
@@ -41,6 +42,7 @@ public final class SimulatedCluster {
     random = new Random(new SplittableRandom(seed).nextLong());
     scheduler = new VirtualTimeScheduler(random);
     zooKeeper = new SimulatedZooKeeper();
+    leadership = new SimulatedLeadership(scheduler);
     firstBug = new AtomicReference<>();
     clientThreads =
         new OrderedThreads(
@@ -54,6 +56,7 @@ public final class SimulatedCluster {
     random = sameHistory.random;
     scheduler = sameHistory.scheduler;
     zooKeeper = new SimulatedZooKeeper();
+    leadership = new SimulatedLeadership(scheduler);
     firstBug = sameHistory.firstBug;
     clientThreads = sameHistory.clientThreads;
     clients = sameHistory.clients;
@@ -181,6 +184,10 @@ public final class SimulatedCluster {
 
   public SimulatedZooKeeper zooKeeper() {
     return zooKeeper;
+  }
+
+  public SimulatedLeadership leadership() {
+    return leadership;
   }
 
   public SimulatedKeepers keepers() {

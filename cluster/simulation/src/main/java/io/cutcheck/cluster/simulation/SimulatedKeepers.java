@@ -23,7 +23,7 @@ public final class SimulatedKeepers {
     return catalog;
   }
 
-  /** From now on logs who joins and leaves, as the leader does, and deals out their jobs. */
+  /** From now on logs who joins and leaves, as the leader does. */
   public void recordMembersOf(SimulatedZooKeeper ensemble) {
     ensemble.onChange(() -> record(ensemble.members()));
     record(ensemble.members());

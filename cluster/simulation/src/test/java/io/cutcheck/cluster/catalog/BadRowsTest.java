@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.StrayMembers;
-import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
@@ -78,21 +76,6 @@ class BadRowsTest {
     assertThat(client.batch("a").orElseThrow().deleting()).isTrue();
     assertThat(client.batch("b")).isEmpty();
     assertThat(client.alarms()).hasSize(1);
-  }
-
-  @Test
-  void aJobThatCannotBeDealtOutHoldsUpNoOtherAndIsTriedAgain() {
-    fill("a");
-    String sound = json(client.stored("a-000").orElseThrow());
-    client.overwrite(RunTable.RUNS.key("a-000"), "{");
-
-    client.run(new Leave("n1", 1));
-    assertThat(client.catalog.<Long>inspect(rows -> CheckTable.jobsOf(rows, "n1"))).isOne();
-    assertThat(client.alarms()).hasSize(1);
-
-    client.overwrite(RunTable.RUNS.key("a-000"), sound);
-    client.pass(Duration.ofMinutes(1));
-    assertThat(client.catalog.<Long>inspect(rows -> CheckTable.jobsOf(rows, "n1"))).isZero();
   }
 
   @Test

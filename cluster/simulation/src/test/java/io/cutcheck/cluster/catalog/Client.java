@@ -148,7 +148,7 @@ final class Client {
             List.of(),
             blob(logs.replace(ANEW, "")).hash(),
             false);
-    return new Upload(file, "n1", List.of(upload));
+    return new Upload(file, List.of(upload));
   }
 
   /** The upload as a node sends it that has not read the logs. */
@@ -157,7 +157,6 @@ final class Client {
     var reading = new Unvalidated(LIMITS, List.of(), run.batch() != null, false, false);
     return new Upload(
         upload.file(),
-        "n1",
         List.of(
             new RunUpload(
                 call,

@@ -72,8 +72,7 @@ class LateCallsRuleTest {
             Map.of(),
             List.of());
 
-    assertThat(client.send(new Upload(null, "n1", List.of(late))))
-        .isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(client.send(new Upload(null, List.of(late)))).isEqualTo(UploadOutcome.Kind.REFUSED);
     assertThat(client.stored("r").orElseThrow().tags().values()).isEmpty();
   }
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.order.OrderRow;
@@ -87,16 +85,6 @@ class OrdersTest {
     assertThat(finished(cancel).tally().overtaken()).isPositive();
     assertThat(finished(deletion).tally().done()).isEqualTo(RUNS);
     assertThat(client.catalog.<Boolean>inspect(FileTable.FILES::hasAny)).isFalse();
-  }
-
-  @Test
-  void theJobsOfANodeThatLeavesAreSpreadOverTheOthers() {
-    client.run(new Leave("n1", 1));
-
-    assertThat(
-            Client.NODES.stream()
-                .map(node -> client.catalog.inspect(rows -> CheckTable.jobsOf(rows, node))))
-        .containsExactly(0L, RUNS / 2L, RUNS / 2L);
   }
 
   @Test

@@ -104,6 +104,6 @@ class OvertakenCallsTest {
             it.tags(),
             it.manifestTags(),
             it.warnings());
-    return new Upload(upload.file(), upload.owner(), List.of(dated));
+    return new Upload(upload.file(), List.of(dated));
   }
 }

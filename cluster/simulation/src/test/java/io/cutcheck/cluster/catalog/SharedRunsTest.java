@@ -312,7 +312,7 @@ class SharedRunsTest {
     ObjectNode json = CatalogCodec.MAPPER.valueToTree(client.upload("r", batch).runs().getFirst());
     json.putArray("warnings").add("c.jsonl.bak is ignored");
     RunUpload warned = CatalogCodec.MAPPER.convertValue(json, RunUpload.class);
-    client.run(new Upload(null, "n1", List.of(warned)));
+    client.run(new Upload(null, List.of(warned)));
     client.run(client.publish(client.checks().getFirst(), "nn"));
   }
 

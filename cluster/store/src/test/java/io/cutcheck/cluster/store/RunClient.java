@@ -134,7 +134,7 @@ final class RunClient {
                               run.row().map(RunRow::id).orElse(0L),
                               pack.slices(file).get(items.size())));
                     }
-                    return first.naming(node, file, new Upload(file, node.id(), items)).stream()
+                    return first.naming(node, file, new Upload(file, items)).stream()
                         .allMatch(UploadOutcome::acknowledges);
                   }
                 }));
@@ -163,8 +163,7 @@ final class RunClient {
   }
 
   private Upload upload(SimulatedNode node, Call call, long sameAs, StoredFile file) {
-    return new Upload(
-        file, node.id(), List.of(item(call, sameAs, file == null ? null : file.whole())));
+    return new Upload(file, List.of(item(call, sameAs, file == null ? null : file.whole())));
   }
 
   RunUpload item(Call call, long sameAs, FileSlice slice) {

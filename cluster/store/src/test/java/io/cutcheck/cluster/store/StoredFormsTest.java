@@ -60,9 +60,7 @@ class StoredFormsTest {
               .catalog()
               .execute(
                   new Upload(
-                      file,
-                      "n0",
-                      List.of(first.item(call, 0, ofFirst), second.item(call, 0, ofSecond))));
+                      file, List.of(first.item(call, 0, ofFirst), second.item(call, 0, ofSecond))));
           second.publish();
           first.assertReadable();
           second.assertReadable();
@@ -107,7 +105,7 @@ class StoredFormsTest {
           List<String> replicas = medium == Medium.BUCKET ? List.of() : List.of("n0", "n1");
           var file = new StoredFile(name, blob, replicas, stores.catalog().position());
           var item = run.item(Call.at(file.stamp()), 0, file.whole());
-          stores.catalog().execute(new Upload(file, "n0", List.of(item)));
+          stores.catalog().execute(new Upload(file, List.of(item)));
           stores.sleep(30);
           run.assertReadable();
           assertThat(run.logsFile().replicas()).hasSize(medium == Medium.BUCKET ? 0 : 3);

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.check.Owners;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -71,7 +70,7 @@ public final class RestoredVerdicts {
       check = check.with(check.results().withStatuses(letters.toString()));
     }
     if (check.needsJob()) {
-      check = check.with(JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND));
+      check = check.with(JobClaim.of(JobOrigin.BACKGROUND));
     }
     CheckTable.put(tx, run, check);
   }

@@ -25,8 +25,7 @@ public record AskCheck(Call call, String run, String suite) implements Command<O
     }
     RunTable.touch(tx, call, stored);
     BatchTable.keepRun(tx, stored.batches());
-    Supplier<JobClaim> claim =
-        () -> JobClaim.of(new Owners(tx).leastBusy(stored), JobOrigin.BACKGROUND);
+    Supplier<JobClaim> claim = () -> JobClaim.of(JobOrigin.BACKGROUND);
     return Optional.of(
         CheckTable.ask(tx, call, Wishes.THE_RUN, stored, CheckRow.of(tx, stored, version), claim));
   }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.Optional;
@@ -41,7 +42,7 @@ public record AskQuery(Call call, String run, String question, long spaceBytes, 
       RunTable.touch(tx, call, stored);
       BatchTable.keepRun(tx, stored.batches());
     }
-    return CheckTable.ask(tx, call, Wishes.THE_RUN, stored, check, () -> claim(tx, stored));
+    return CheckTable.ask(tx, call, Wishes.THE_RUN, stored, check, () -> claim(tx));
   }
 
   private CheckRow check(Rows rows, RunRow stored) {
@@ -61,11 +62,12 @@ public record AskQuery(Call call, String run, String question, long spaceBytes, 
             });
   }
 
-  private static JobClaim claim(Rows rows, RunRow stored) {
-    String owner = new Owners(rows).usual(stored);
-    if (CheckTable.JOB_COUNTS.get(rows, owner, JobOrigin.AD_HOC.ordinal()) >= MOST_WAITING_A_NODE) {
+  private static JobClaim claim(Rows rows) {
+    long open = CheckTable.JOB_COUNTS.get(rows, JobOrigin.AD_HOC.ordinal(), Wishes.THE_RUN);
+    if (open >= MOST_WAITING_A_NODE
+        && open >= MOST_WAITING_A_NODE * NodeRow.TABLE.values(rows).filter(NodeRow::up).count()) {
       throw Refusal.busy("too many ad-hoc queries are waiting already");
     }
-    return JobClaim.of(owner, JobOrigin.AD_HOC);
+    return JobClaim.of(JobOrigin.AD_HOC);
   }
 }

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -24,17 +23,17 @@ public final class CheckTable {
   /** By the run's id and the check's name. */
   public static final Table<CheckRow> CHECKS = new Table<>("check", CheckRow.class);
 
-  /** By owner, the origin's ordinal, the block of arrival, the run's id and the check's name. */
-  public static final Table<Job> JOBS = new Table<>("job", Job.class);
+  /** By the origin's ordinal, the line, the block of arrival, the run's id and the check's name. */
+  public static final Table<Job> JOBS = new Table<>("queue", Job.class);
 
-  /** How many of those there are, by owner and the origin's ordinal. */
-  public static final Counter JOB_COUNTS = new Counter("job-count");
+  /** How many of those there are, by the origin's ordinal and the line. */
+  public static final Counter JOB_COUNTS = new Counter("queue-count");
 
-  /** A check in its owner's queue. */
+  /** A check in the queue. */
   public record Job(CheckId check, JobClaim claim) {
     public Key key() {
       return JOBS.key(
-          claim.owner(), claim.origin().ordinal(), claim.since(), check.runId(), check.name());
+          claim.origin().ordinal(), claim.line(), claim.since(), check.runId(), check.name());
     }
   }
 
@@ -61,16 +60,17 @@ public final class CheckTable {
         .filter(check -> SuiteVersion.bareName(check.id().name()).equals(bareName));
   }
 
-  public static long jobsOf(Rows rows, String node) {
-    return JOB_COUNTS.scan(rows, node).mapToLong(Table.Entry::value).sum();
+  /** How many jobs wait or run. */
+  public static long backlog(Rows rows) {
+    return JOB_COUNTS.scan(rows).mapToLong(Table.Entry::value).sum();
   }
 
   public static CheckRow put(Transaction tx, RunRow run, CheckRow changed) {
     CheckId id = changed.id();
     CheckRow old = get(tx, id).orElse(null);
     CheckRow check =
-        changed.hasJob()
-            ? changed.with(suited(tx, run, old, changed.claim()).queuedAt(tx.position()))
+        changed.hasJob() && (changed.claim().since() == 0 || isNewlyCancelled(old, changed))
+            ? changed.with(changed.claim().queued(lineOf(changed), tx.position()))
             : changed;
     CHECKS.put(tx, check, id.runId(), id.name());
     moveJob(tx, id, old == null ? null : old.claim(), check.claim());
@@ -149,33 +149,30 @@ public final class CheckTable {
     CHECKS.delete(tx, check.id().runId(), check.id().name());
   }
 
-  /**
-   * Whoever chose the owner, it must hold the run. What failed on one that can't does not count.
-   */
-  private static JobClaim suited(Rows rows, RunRow run, CheckRow old, JobClaim claim) {
-    var owners = new Owners(rows);
-    JobClaim suited =
-        owners.suits(claim.owner(), run) ? claim : claim.movedTo(owners.leastBusy(run));
-    return old != null && old.hasJob() && !owners.suits(old.claim().owner(), run)
-        ? suited.withAttempts(0, null)
-        : suited;
+  /** Such a job goes on only to restore a lost report, so whoever holds it must begin again. */
+  private static boolean isNewlyCancelled(CheckRow old, CheckRow check) {
+    return old != null
+        && !old.results().any(Results.CANCELLED)
+        && check.results().any(Results.CANCELLED);
   }
 
-  private static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {
+  /** The batch that has asked first, or the line that all other jobs share. */
+  static String lineOf(CheckRow check) {
+    return check.wishes() == null ? Wishes.THE_RUN : check.wishes().firstAsker();
+  }
+
+  static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {
     if (Objects.equals(old, claim)) {
       return;
     }
     if (old != null) {
       tx.write(new Job(id, old).key(), null);
-      JOB_COUNTS.add(tx, -1, old.owner(), old.origin().ordinal());
+      JOB_COUNTS.add(tx, -1, old.origin().ordinal(), old.line());
     }
     if (claim != null) {
       var job = new Job(id, claim);
       tx.write(job.key(), CatalogCodec.write(job));
-      JOB_COUNTS.add(tx, 1, claim.owner(), claim.origin().ordinal());
-      if (!claim.owner().equals(Owners.NOBODY) && !NodeRow.isUp(tx, claim.owner())) {
-        OrphanedJobs.note(tx, claim.owner());
-      }
+      JOB_COUNTS.add(tx, 1, claim.origin().ordinal(), claim.line());
     }
   }
 

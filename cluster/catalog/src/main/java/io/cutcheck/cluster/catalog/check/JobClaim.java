@@ -3,41 +3,32 @@ package io.cutcheck.cluster.catalog.check;
 import java.util.Locale;
 
 /**
- * Which node is to finish a check. It only saves effort: any node's result would be the same.
+ * A check's place in the one queue, and what has befallen it so far. Who works on it is in no row:
+ * that only saves effort, since anybody's result would be the same.
  *
- * @param attempts how often the job was started, since it last made progress, without finishing
+ * @param line the batch that asked first. Lines share the cores. Null until it is written
+ * @param attempts how often the job was started, since it last made progress, without finishing. A
+ *     first attempt costs no command, so zero means at most one
  * @param failure what went wrong last, or null
- * @param moved whether it has changed hands since it was last started
- * @param lostSeconds the core time that preemption and theft have cost it, on all nodes
- * @param since the block in which it joined this owner's queue, so that an owner can ask for just
- *     what is new. Zero until it is written
+ * @param lostSeconds the core time that preemption and moves have cost it, on all machines
+ * @param since the block in which it joined its line, so that the leader can ask for just what is
+ *     new. Zero until it is written
  */
 public record JobClaim(
-    String owner,
-    JobOrigin origin,
-    int attempts,
-    String failure,
-    boolean moved,
-    long lostSeconds,
-    long since) {
+    JobOrigin origin, String line, int attempts, String failure, long lostSeconds, long since) {
   public static final int SET_ASIDE_AFTER_FAILURES = 3;
   public static final int SET_ASIDE_AFTER_CRASHES = 5;
 
-  public static JobClaim of(String owner, JobOrigin origin) {
-    return new JobClaim(owner, origin, 0, null, false, 0, 0);
-  }
-
-  public JobClaim movedTo(String node) {
-    return new JobClaim(node, origin, attempts, failure, true, lostSeconds, 0);
+  public static JobClaim of(JobOrigin origin) {
+    return new JobClaim(origin, null, 0, null, 0, 0);
   }
 
   public JobClaim withAttempts(int count, String why) {
-    return new JobClaim(owner, origin, count, why, false, lostSeconds, since);
+    return new JobClaim(origin, line, count, why, lostSeconds, since);
   }
 
   public JobClaim havingLost(long seconds) {
-    return new JobClaim(
-        owner, origin, attempts, failure, moved, Math.max(lostSeconds, seconds), since);
+    return new JobClaim(origin, line, attempts, failure, Math.max(lostSeconds, seconds), since);
   }
 
   /** Only the attempt that is under way still counts. */
@@ -45,15 +36,8 @@ public record JobClaim(
     return withAttempts(Math.min(attempts, 1), failure);
   }
 
-  JobClaim queuedAt(long block) {
-    return since != 0
-        ? this
-        : new JobClaim(owner, origin, attempts, failure, moved, lostSeconds, block);
-  }
-
-  /** Whether the owner has yet to start it. An owner counts an attempt as it does so. */
-  public boolean waits() {
-    return attempts == 0 || moved;
+  JobClaim queued(String inLine, long block) {
+    return new JobClaim(origin, inLine, attempts, failure, lostSeconds, block);
   }
 
   /** How many attempts it has had beyond those after which it is set aside. Negative before. */

@@ -30,7 +30,7 @@ public final class ValidationJob {
         new CheckRow(
             new CheckId(run.id(), run.name(), NAME),
             QUESTION,
-            JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.UPLOAD),
+            JobClaim.of(JobOrigin.UPLOAD),
             null,
             Findings.none(1),
             Setting.initially(false),

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -98,6 +99,14 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
   private long saidAt(String asker, boolean wanted) {
     Setting<Boolean> wish = byAsker.get(asker);
     return wish != null && wish.value() == wanted ? wish.at() : 0;
+  }
+
+  /** Of those that want it now, or else the run. */
+  String firstAsker() {
+    return byAsker.keySet().stream()
+        .filter(this::wants)
+        .min(Comparator.comparingLong(asker -> saidAt(asker, true)))
+        .orElse(THE_RUN);
   }
 
   boolean anyWants() {

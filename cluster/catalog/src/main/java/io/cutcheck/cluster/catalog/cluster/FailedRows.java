@@ -79,12 +79,6 @@ public final class FailedRows {
         .map(Table.Entry::key);
   }
 
-  /** Returns the key of the row that had failed. */
-  public static Key forget(Transaction tx, Key fault) {
-    tx.write(fault, null);
-    return Key.EMPTY.with(fault.parts().stream().skip(1).toArray());
-  }
-
   public static List<String> alarms(Rows rows) {
     return FAULTS.values(rows).limit(MOST_SHOWN).map(Fault::message).toList();
   }

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.catalog.cluster;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 import io.cutcheck.cluster.common.Placed;
 import java.util.stream.Stream;
 
@@ -24,7 +23,7 @@ public record Join(NodeRow node) implements Command<Void> {
     NodeRow row = sameSession && !former.machine().isEmpty() ? node.on(former.machine()) : node;
     NodeRow.TABLE.put(tx, row, row.id());
     Layout.note(tx, row);
-    OrphanedJobs.retryUnowned(tx);
+
     return null;
   }
 

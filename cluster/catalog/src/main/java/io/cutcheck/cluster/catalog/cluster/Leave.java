@@ -2,9 +2,8 @@ package io.cutcheck.cluster.catalog.cluster;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 
-/** The leader has seen a session end. That node's jobs will be dealt out, unless it is back. */
+/** The leader has seen a session end. */
 public record Leave(String node, long incarnation) implements Command<Void> {
   @Override
   public Void apply(Transaction tx) {
@@ -12,7 +11,6 @@ public record Leave(String node, long incarnation) implements Command<Void> {
         && row.incarnation() == incarnation) {
       NodeRow.TABLE.put(tx, row.down(), node);
       CountAbsent.noteLeaving(tx, node);
-      OrphanedJobs.note(tx, node);
     }
     return null;
   }

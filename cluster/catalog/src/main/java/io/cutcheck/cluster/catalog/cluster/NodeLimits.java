@@ -59,6 +59,11 @@ public record NodeLimits(
     return all;
   }
 
+  /** The most that a run may take on any of those. */
+  public static long mostMemoryBytes(Rows rows) {
+    return ofWorkers(rows).values().stream().mapToLong(NodeLimits::memoryBytes).max().orElse(0);
+  }
+
   public boolean hasMoreMemoryThan(NodeLimits other) {
     return memoryBytes > other.memoryBytes;
   }

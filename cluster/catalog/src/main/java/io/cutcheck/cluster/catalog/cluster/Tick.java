@@ -2,7 +2,6 @@ package io.cutcheck.cluster.catalog.cluster;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 
 /** Adds the time that the leader has measured to the cluster's clock, but at most a minute. */
 public record Tick(long millis) implements Command<Void> {
@@ -11,7 +10,7 @@ public record Tick(long millis) implements Command<Void> {
   @Override
   public Void apply(Transaction tx) {
     ClusterState.advanceClock(tx, Math.clamp(millis, 0, MOST_MILLIS));
-    OrphanedJobs.retryUnownedAtLeisure(tx);
+
     return null;
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.catalog.lookup;
 
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
@@ -22,9 +23,9 @@ public record DescribeRun(String name) implements Query<Optional<DescribeRun.Des
 
   /**
    * @param suite as clients know it
-   * @param owner null if no job is left
+   * @param job null if none is left
    */
-  public record CheckState(String suite, boolean finished, boolean cancelled, String owner) {}
+  public record CheckState(String suite, boolean finished, boolean cancelled, CheckId job) {}
 
   @Override
   public Optional<Description> read(Rows rows) {
@@ -51,6 +52,6 @@ public record DescribeRun(String name) implements Query<Optional<DescribeRun.Des
         SuiteTable.displayName(rows, check.id().name()),
         check.isFinal(),
         check.results().any(Results.CANCELLED),
-        check.hasJob() ? check.claim().owner() : null);
+        check.hasJob() ? check.id() : null);
   }
 }

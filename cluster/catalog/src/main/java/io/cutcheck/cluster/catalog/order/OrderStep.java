@@ -17,7 +17,6 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.check.Owners;
 import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.NightTable;
@@ -34,13 +33,13 @@ import java.util.function.Supplier;
 final class OrderStep {
   private final Transaction tx;
   private final OrderRow order;
-  private final Owners owners;
+
   private OrderRow.Tally tally;
 
   OrderStep(Transaction tx, OrderRow order) {
     this.tx = tx;
     this.order = order;
-    this.owners = new Owners(tx);
+
     this.tally = order.tally();
   }
 
@@ -115,7 +114,7 @@ final class OrderStep {
         && call.isBefore(Wishes.of(tx, run, check).cancelledAt(order.batch()))) {
       tally = tally.plus(0, 0, 1);
     } else {
-      Supplier<JobClaim> claim = () -> JobClaim.of(owners.leastBusy(run), JobOrigin.BACKGROUND);
+      Supplier<JobClaim> claim = () -> JobClaim.of(JobOrigin.BACKGROUND);
       RunTable.touch(tx, call, run);
       ResultTable.ask(
           tx, order.batch(), CheckTable.ask(tx, call, order.batch(), run, check, claim));

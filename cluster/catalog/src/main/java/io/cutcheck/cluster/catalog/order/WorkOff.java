@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.check.OrphanedJobs;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.run.PassedRunExpiry;
@@ -16,8 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * One bounded step of each kind of work that no client waits to issue: dealing out jobs, orders and
- * expiry. The leader adds it to a block whenever it {@link #isDue}.
+ * One bounded step of each kind of work that no client waits to issue: orders and expiry. The
+ * leader adds it to a block whenever it {@link #isDue}.
  */
 public final class WorkOff {
   /** A step ends with the row at which it has read so much. */
@@ -35,12 +34,7 @@ public final class WorkOff {
               "failed rows",
               FailedRows::toForget,
               Orders.STEP,
-              (tx, fault) -> OrphanedJobs.retry(tx, FailedRows.forget(tx, fault))),
-          new Chore(
-              "jobs without an owner",
-              OrphanedJobs::due,
-              1,
-              (tx, owner) -> OrphanedJobs.dealOut(tx, owner.lastText(), Orders.STEP, BYTES_A_STEP)),
+              (tx, fault) -> tx.write(fault, null)),
           new Chore("orders", Orders::open, 1, Orders::step),
           new Chore(
               "old runs",

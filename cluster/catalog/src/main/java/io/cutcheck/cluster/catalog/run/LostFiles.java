@@ -7,7 +7,6 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.check.Owners;
 import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -62,7 +61,7 @@ public final class LostFiles {
   private static CheckRow retried(Transaction tx, RunRow run, CheckRow old) {
     CheckRow check = old.with(old.results().retried());
     return check.needsJob() && !check.hasJob()
-        ? check.with(JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND))
+        ? check.with(JobClaim.of(JobOrigin.BACKGROUND))
         : check;
   }
 }

@@ -15,7 +15,6 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.check.Owners;
 import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
@@ -35,15 +34,9 @@ import java.util.stream.Stream;
  * Records runs, each with its batch, tags and check, and each on its own merits.
  *
  * @param file that which has their logs, or null if all are repeats
- * @param owner the node that has the traces in memory, and claims the new runs' jobs
- * @param begins whether its first attempt at each counts from now, which saves a command
  */
-public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolean begins)
+public record Upload(StoredFile file, List<RunUpload> runs)
     implements Command<List<UploadOutcome>> {
-
-  public Upload(StoredFile file, String owner, List<RunUpload> runs) {
-    this(file, owner, runs, false);
-  }
 
   @Override
   public List<UploadOutcome> apply(Transaction tx) {
@@ -212,11 +205,7 @@ public record Upload(StoredFile file, String owner, List<RunUpload> runs, boolea
   /** A check that was cancelled after the upload was sent stays so. */
   private CheckRow ask(
       Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, boolean isNew) {
-    Supplier<JobClaim> claim =
-        () ->
-            isNew
-                ? JobClaim.of(owner, JobOrigin.UPLOAD).withAttempts(begins ? 1 : 0, null)
-                : JobClaim.of(new Owners(tx).leastBusy(run), JobOrigin.BACKGROUND);
+    Supplier<JobClaim> claim = () -> JobClaim.of(isNew ? JobOrigin.UPLOAD : JobOrigin.BACKGROUND);
     CheckRow check = CheckRow.of(tx, run, suite);
     String asker = Objects.requireNonNullElse(upload.batch(), Wishes.THE_RUN);
     if (!upload.call().isBefore(Wishes.of(tx, run, check).cancelledAt(asker))) {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.Alarms;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobRequest;
 import io.cutcheck.cluster.catalog.check.ValidationJob;
 import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import java.util.Comparator;
@@ -19,7 +20,12 @@ import java.util.List;
  * facts, or goes, and leaves a rejection in each of its batches. Only a run that is too large is
  * read again, as long as some node, here or away, has higher limits.
  */
-public record Validate(Validation validation) implements Command<Void> {
+public record Validate(Validation validation) implements Command<Void>, JobRequest {
+  @Override
+  public boolean isAbout(CheckId granted) {
+    return job().equals(granted);
+  }
+
   public CheckId job() {
     return validation.job();
   }

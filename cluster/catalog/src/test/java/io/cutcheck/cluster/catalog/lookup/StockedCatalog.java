@@ -48,7 +48,7 @@ record StockedCatalog(MemoryCatalog catalog) {
             tags,
             Map.of(),
             List.of());
-    catalog.execute(new Upload(file, "a", List.of(upload)));
+    catalog.execute(new Upload(file, List.of(upload)));
   }
 
   Optional<String> store(StoreSuite.Mode mode, String name, String text) throws Unavailable {

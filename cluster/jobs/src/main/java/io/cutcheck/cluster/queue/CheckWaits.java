@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.jobs;
+package io.cutcheck.cluster.queue;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
@@ -9,9 +9,9 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Member;
+import io.cutcheck.cluster.jobs.JobProgress;
+import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.peer.Peers;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -19,11 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** Lets a client's call wait for a check, and says how far its job has come. */
-public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clock clock) {
-  public static final String PROGRESS_PATH = "/peer/progress";
-
-  private static final Duration OWNERS_ANSWER = Duration.ofSeconds(1);
-  private static final Duration KNOCK_EVERY = Duration.ofMillis(500);
+public record CheckWaits(Catalog catalog, Peers peers, QueueRelay queue, Clock clock) {
 
   /** The watch tells of every change, so these reads only guard against its failure. */
   private static final Duration BETWEEN_READS = Duration.ofSeconds(5);
@@ -46,19 +42,13 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
     long start = clock.nanoTime();
     var query = new ReadCheck(id);
     var changed = new Semaphore(0);
-    int quietSlices = 0;
+
     try (Catalog.Watch _ = catalog.watch(CheckTable.key(id), changed::release)) {
       Optional<CheckRow> check = catalog.readRecent(query);
       while (check.filter(CheckRow::hasJob).isPresent() && !clock.hasElapsed(limit, start)) {
-        Duration slice = Collections.min(List.of(limit.minus(clock.since(start)), KNOCK_EVERY));
-        if (!clock.<Boolean>await(slice, changed::tryAcquire)) {
-          // A closed port, or silence, starts the takeover.
-          peers.find(check.get().claim().owner()).ifPresent(peers::knock);
-          if (++quietSlices % peers.pace(BETWEEN_READS).dividedBy(KNOCK_EVERY) != 0
-              && !clock.hasElapsed(limit, start)) {
-            continue;
-          }
-        }
+        Duration slice =
+            Collections.min(List.of(limit.minus(clock.since(start)), peers.pace(BETWEEN_READS)));
+        clock.await(slice, changed::tryAcquire);
         changed.drainPermits();
         try {
           check = clock.hasElapsed(limit, start) ? catalog.read(query) : catalog.readRecent(query);
@@ -78,25 +68,9 @@ public record CheckWaits(Catalog catalog, Peers peers, JobExecutor executor, Clo
       return JobProgress.QUEUED;
     }
     JobClaim claim = check.claim();
-    JobProgress progress = askOwner(check.id(), claim.owner());
+    JobProgress progress =
+        queue.view(check.id()).map(QueueView::progress).orElse(JobProgress.QUEUED);
     boolean idle = progress.question() < 0 && claim.isSetAside();
     return idle ? new JobProgress(-1, RetryPolicy.describe(claim)) : progress;
-  }
-
-  private JobProgress askOwner(CheckId id, String node) {
-    try {
-      Member owner = peers.find(node).orElseThrow(() -> new Unavailable("it has left"));
-      return peers.isSelf(node)
-          ? progressHere(id)
-          : peers.post(owner, PROGRESS_PATH, id, JobProgress.class, OWNERS_ANSWER);
-    } catch (IOException e) {
-      return new JobProgress(
-          -1,
-          node.isEmpty() ? "waiting for a node" : "waiting for " + node + ", or for its successor");
-    }
-  }
-
-  public JobProgress progressHere(CheckId id) {
-    return executor.progress(id).orElse(JobProgress.QUEUED);
   }
 }

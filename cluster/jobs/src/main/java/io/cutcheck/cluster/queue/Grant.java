@@ -1,0 +1,18 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.jobs.HeldJob;
+import io.cutcheck.cluster.jobs.JobRecord;
+import java.util.List;
+
+/**
+ * The answer to a {@link WorkCall}.
+ *
+ * @param ended those of the held jobs that are needed there no more
+ * @param everyMillis how often to call while it holds any job
+ */
+public record Grant(List<Leased> begin, List<HeldJob> ended, long everyMillis) {
+  /**
+   * @param inDoubt whether an attempt that nobody has counted may have killed its machine
+   */
+  public record Leased(JobRecord job, boolean inDoubt) {}
+}

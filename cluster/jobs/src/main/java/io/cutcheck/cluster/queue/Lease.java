@@ -1,0 +1,83 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.jobs.HeldJob.Phase;
+import io.cutcheck.cluster.jobs.JobProgress;
+
+/** That one machine has one job, in the leader's memory. */
+final class Lease {
+  static final long UNSENT = Long.MAX_VALUE;
+
+  final OpenJob job;
+  final Taker taker;
+
+  /** Lower for an older one. */
+  final long number;
+
+  /** As they were when it began, so that it gives back what it took. */
+  final Ticket ticket;
+
+  private final int slots;
+
+  /**
+   * The call in whose answer it was granted, or zero once its machine has said that it holds it.
+   */
+  long sentFor = UNSENT;
+
+  Phase phase = Phase.WAITING;
+  JobProgress progress;
+  boolean inDoubt;
+
+  Lease(OpenJob job, Taker taker, long number) {
+    this.job = job;
+    this.taker = taker;
+    this.number = number;
+    ticket = job.ticket;
+    slots = taker.slotsOf(ticket);
+  }
+
+  /** How much of its machine's cores it wants. */
+  int load() {
+    return isLong() ? Ticket.A_CORE : phase == Phase.ENDING ? 0 : slots;
+  }
+
+  /** How much of the room for its origin it takes. Long jobs keep no others out. */
+  int room() {
+    return isLong() ? 0 : ticket.origin() == JobOrigin.AD_HOC ? 1 : load();
+  }
+
+  private boolean isLong() {
+    return phase == Phase.LONG || phase == Phase.PAUSED;
+  }
+
+  /** Whether an idle machine should have the job too. */
+  boolean lags() {
+    return switch (phase) {
+      case STUCK, PAUSED, LATE -> true;
+      case WAITING, RUNNING -> taker.capacity.slow();
+      case LONG, ENDING -> false;
+    };
+  }
+
+  /**
+   * Whether another machine has come further, so that this one should let go. Two that compute a
+   * short job both go on, and the first result wins.
+   */
+  boolean yieldsTo(Lease other) {
+    if (other.phase == Phase.LATE
+        || other.taker.capacity.slow() && other.phase != Phase.LONG && !isLong()) {
+      return false;
+    }
+    return other.advance() > advance()
+        || other.advance() == advance() && advance() != 2 && other.number < number;
+  }
+
+  private int advance() {
+    return switch (phase) {
+      case STUCK, PAUSED -> 0;
+      case WAITING -> 1;
+      case RUNNING, ENDING, LATE -> 2;
+      case LONG -> 3;
+    };
+  }
+}

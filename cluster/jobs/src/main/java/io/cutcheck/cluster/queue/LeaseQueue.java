@@ -1,0 +1,447 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.jobs.HeldJob;
+import io.cutcheck.cluster.jobs.HeldJob.Phase;
+import io.cutcheck.cluster.jobs.RetryPolicy;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Who works on which job, in the memory of one leader. A lease only saves effort, since a job may
+ * run twice. So nothing here is stored: each call says all that its machine holds, and a new leader
+ * learns the leases from those.
+ *
+ * <p>A silent machine's jobs wait again, in their old places. One that lags goes to an idle machine
+ * too. No job is late for being long, and where all machines are slow none runs twice.
+ *
+ * <p>It has no clock and no I/O, and is for one thread at a time.
+ */
+final class LeaseQueue {
+  /**
+   * A new leader first hears which of the older jobs are under way, until no more machines come.
+   */
+  private static final long QUIET_NANOS = Duration.ofMillis(300).toNanos();
+
+  private static final long LONGEST_HEARING_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** For so long after its first grant, an older job may be what has killed the last leader. */
+  private static final long DOUBT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** No job goes back sooner to a machine that has just given it up. */
+  private static final long AVOID_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long RETURN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int FREE_RETURNS = 3;
+  private static final int MOST_RETURN_PAUSES = 20;
+  private static final Duration LEAST_PERIOD = Duration.ofMillis(500);
+  private static final Duration LONGEST_PERIOD = Duration.ofSeconds(2);
+  private static final int MOST_REMEMBERED_RUNS = 1024;
+
+  private final Map<CheckId, OpenJob> jobs = new LinkedHashMap<>();
+  private final Map<JobOrigin, FairLines> lines = new EnumMap<>(JobOrigin.class);
+  private final Takers takers = new Takers();
+
+  /** Jobs without a lease are in their line, or in one of these three. */
+  private final Set<OpenJob> unsure = new LinkedHashSet<>();
+
+  private final Set<OpenJob> notDue = new LinkedHashSet<>();
+
+  /** None of the machines that had room could take them. */
+  private final Set<OpenJob> misfits = new LinkedHashSet<>();
+
+  /** Those whose one lease lags. */
+  private final NavigableSet<Ticket> lagging = new TreeSet<>();
+
+  /** By run, who was last asked an ad-hoc query of it, and so has its trace. */
+  private final SequencedMap<Long, String> lastAsked = new LinkedHashMap<>();
+
+  private final Set<Taker> justHeard = new LinkedHashSet<>();
+  private final Set<Taker> withNews = new LinkedHashSet<>();
+  private final long startPosition;
+  private Long firstGrantAtNanos;
+  private long mostMemoryBytes;
+  private long leases;
+  private long now;
+  private long hearsUntilNanos = QUIET_NANOS;
+
+  /**
+   * @param startPosition jobs up to this block are older than the term
+   */
+  LeaseQueue(long startPosition) {
+    this.startPosition = startPosition;
+    for (JobOrigin origin : JobOrigin.values()) {
+      lines.put(origin, new FairLines());
+    }
+  }
+
+  /** Lets time pass: silent machines lose their leases, and jobs come due. */
+  void advance(Duration time) {
+    now += time.toNanos();
+    takers.all().stream().filter(it -> it.silentAtNanos < now).toList().forEach(this::lose);
+    takers.reviewNodes();
+    notDue.stream().filter(job -> job.dueAtNanos <= now).toList().forEach(this::place);
+  }
+
+  boolean isHearing() {
+    return now < hearsUntilNanos;
+  }
+
+  /** How often a busy machine is to call, so that all together make a thousand calls a second. */
+  Duration period() {
+    return Duration.ofMillis(
+        Math.clamp(takers.all().size(), LEAST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));
+  }
+
+  /** A job that needs more than this, and more than any worker has, is for anybody. */
+  void setMostMemoryOfNodes(long bytes) {
+    mostMemoryBytes =
+        Math.max(
+            bytes,
+            takers.all().stream()
+                .filter(it -> it.capacity.cores() > 0)
+                .mapToLong(it -> it.capacity.memoryBytes())
+                .max()
+                .orElse(0));
+  }
+
+  /** Notes what the rows now say of a job. */
+  void add(Ticket ticket) {
+    OpenJob job = jobs.get(ticket.check());
+    if (job != null && job.ticket.claim().since() == ticket.claim().since()) {
+      if (job.ticket.traceBytes() != ticket.traceBytes()) {
+        job.avoided.clear(); // The attempt has corrected a guess, and so was not in vain.
+      }
+      job.ticket = ticket;
+      if (!unsure.contains(job)) {
+        return;
+      }
+    } else {
+      remove(ticket.check());
+      job = new OpenJob(ticket);
+      job.inherited = ticket.claim().since() <= startPosition;
+      jobs.put(ticket.check(), job);
+    }
+    long pause =
+        ticket.claim().isSetAside()
+            ? RetryPolicy.pause(ticket.claim()).toNanos()
+            : RETURN_PAUSE_NANOS * Math.clamp(job.returns - FREE_RETURNS, 0, MOST_RETURN_PAUSES);
+    job.dueAtNanos = now + pause;
+    place(job);
+  }
+
+  /** For a job that is finished or cancelled. */
+  void remove(CheckId check) {
+    if (jobs.remove(check) instanceof OpenJob job) {
+      List.copyOf(job.leases).forEach(this::detach);
+      withdraw(job);
+      lagging.remove(job.ticket);
+    }
+  }
+
+  Optional<Ticket> find(CheckId check) {
+    return Optional.ofNullable(jobs.get(check)).map(job -> job.ticket);
+  }
+
+  /** The jobs whose last lease has ended. Most are finished. Each must be added or removed. */
+  List<CheckId> unsure() {
+    return unsure.stream().map(job -> job.ticket.check()).toList();
+  }
+
+  /** Those that no grant will soon show to be cancelled. */
+  List<Ticket> outOfLine() {
+    return jobs.values().stream()
+        .filter(job -> !job.leases.isEmpty() || notDue.contains(job) || misfits.contains(job))
+        .map(job -> job.ticket)
+        .toList();
+  }
+
+  int size() {
+    return jobs.size();
+  }
+
+  /** How many can't be granted just now. */
+  int heldBack() {
+    return notDue.size() + misfits.size();
+  }
+
+  int waitingIn(JobOrigin origin, String line) {
+    return lines.get(origin).waitingIn(line);
+  }
+
+  Takers takers() {
+    return takers;
+  }
+
+  /** The machine that has come furthest with it. */
+  Optional<Lease> leaseOf(CheckId check) {
+    return Stream.ofNullable(jobs.get(check))
+        .flatMap(job -> job.leases.stream())
+        .min(Comparator.comparing(lease -> lease.progress == null));
+  }
+
+  /** False if a later call of that process has overtaken it. Its held jobs must have been added. */
+  boolean hear(WorkCall call) {
+    takers.named(call.worker()).filter(it -> it.process != call.process()).ifPresent(this::lose);
+    Taker taker = takers.named(call.worker()).orElseGet(() -> takers.add(call));
+    if (call.number() <= taker.lastCall) {
+      return false;
+    }
+    if (taker.lastCall == 0 && isHearing()) {
+      hearsUntilNanos = Math.min(now + QUIET_NANOS, LONGEST_HEARING_NANOS);
+    }
+    taker.lastCall = call.number();
+    taker.silentAtNanos = now + period().multipliedBy(2).plusMillis(call.waitMillis()).toNanos();
+    taker.smallJobMillis = call.smallJobMillis();
+    taker.ended.clear();
+    takers.change(taker, () -> taker.capacity = call.capacity());
+    var missing = new LinkedHashMap<>(taker.leases);
+    for (HeldJob held : call.held()) {
+      if (jobs.get(held.check()) instanceof OpenJob job
+          && job.ticket.claim().since() == held.since()) {
+        missing.remove(held.check());
+        renew(taker, job, held);
+      } else if (held.phase() != Phase.ENDING) {
+        end(taker, held);
+      }
+    }
+    for (Lease lease : missing.values()) {
+      if (lease.sentFor <= call.settled() || call.capacity().cores() == 0) {
+        giveBack(lease);
+      }
+    }
+    justHeard.add(taker);
+    if (!taker.unsent.isEmpty()) {
+      withNews.add(taker);
+    }
+    return true;
+  }
+
+  private void renew(Taker taker, OpenJob job, HeldJob held) {
+    Lease lease =
+        Objects.requireNonNullElseGet(taker.leases.get(held.check()), () -> attach(job, taker));
+    if (lease.sentFor == Lease.UNSENT) {
+      taker.unsent.remove(lease);
+    }
+    lease.sentFor = 0;
+    lease.progress = held.progress();
+    if (lease.phase != held.phase()) {
+      count(lease, -1);
+      lease.phase = held.phase();
+      count(lease, 1);
+    }
+    job.inDoubt = false;
+    if (lease.phase == Phase.LONG) {
+      job.avoided.clear();
+    }
+    if (job.leases.stream().anyMatch(other -> !other.equals(lease) && lease.yieldsTo(other))) {
+      revoke(lease);
+    } else {
+      reviewLag(job);
+    }
+  }
+
+  private void revoke(Lease lease) {
+    lease.job.avoid(lease.taker.name);
+    release(lease);
+    end(
+        lease.taker,
+        new HeldJob(lease.ticket.check(), lease.ticket.claim().since(), lease.phase, null));
+  }
+
+  private void end(Taker taker, HeldJob held) {
+    taker.ended.add(held);
+    withNews.add(taker);
+  }
+
+  /** Its machine has finished it, has failed at it, or has never heard of it. */
+  private void giveBack(Lease lease) {
+    if (lease.sentFor == 0) {
+      lease.job.avoid(lease.taker.name);
+      lease.job.returns++;
+    } else {
+      lease.job.inDoubt |= lease.inDoubt;
+    }
+    release(lease);
+  }
+
+  private void lose(Taker taker) {
+    for (Lease lease : List.copyOf(taker.leases.values())) {
+      lease.job.inDoubt |= lease.sentFor != Lease.UNSENT || lease.inDoubt;
+      release(lease);
+    }
+    takers.remove(taker);
+    justHeard.remove(taker);
+    withNews.remove(taker);
+  }
+
+  /** Gives jobs to all machines that have room. */
+  void assign() {
+    justHeard.forEach(this::offerMisfits);
+    justHeard.clear();
+    lines.forEach(this::assign);
+    for (Ticket next = lagging.isEmpty() ? null : lagging.first();
+        next != null && takers.idle().findAny().isPresent();
+        next = lagging.higher(next)) {
+      OpenJob job = jobs.get(next.check());
+      takers.idle().filter(it -> suits(it, job)).findFirst().ifPresent(it -> rescue(job, it));
+    }
+  }
+
+  /** A machine that has yet to compute the job is told at once to leave it. */
+  private void rescue(OpenJob job, Taker idle) {
+    Lease old = job.leases.getFirst();
+    grant(job, idle);
+    if (old.phase == Phase.STUCK || old.phase == Phase.PAUSED) {
+      revoke(old);
+    }
+  }
+
+  private void assign(JobOrigin origin, FairLines waiting) {
+    while (takers.anyHasRoomFor(origin) && waiting.next().orElse(null) instanceof Ticket next) {
+      OpenJob job = jobs.get(next.check());
+      Optional<Taker> taker =
+          Optional.ofNullable(lastAsked.get(next.check().runId()))
+              .filter(_ -> origin == JobOrigin.AD_HOC)
+              .flatMap(takers::named)
+              .filter(it -> it.hasRoomFor(origin) && !it.capacity.slow() && suits(it, job))
+              .or(() -> takers.best(job.ticket, it -> suits(it, job)));
+      if (taker.isPresent()) {
+        grant(preferLocal(job, taker.get(), waiting), taker.get());
+      } else {
+        withdraw(job);
+        misfits.add(job);
+      }
+    }
+  }
+
+  /** A node would rather have a job nearly as old, if it holds that one's run. */
+  private OpenJob preferLocal(OpenJob first, Taker taker, FairLines waiting) {
+    if (!taker.capacity.isNode()
+        || first.ticket.origin() == JobOrigin.AD_HOC
+        || first.passed++ >= FairLines.NEAR_THE_HEAD) {
+      return first;
+    }
+    return waiting
+        .around(first.ticket)
+        .filter(ticket -> ticket.replicas().contains(taker.name))
+        .map(ticket -> jobs.get(ticket.check()))
+        .filter(job -> suits(taker, job))
+        .findFirst()
+        .orElse(first);
+  }
+
+  /** They go first, or the few machines that they fit would always be full of other jobs. */
+  private void offerMisfits(Taker taker) {
+    for (OpenJob job : List.copyOf(misfits)) {
+      boolean mayReturn = now - job.dueAtNanos >= AVOID_NANOS && fits(taker, job);
+      if (taker.hasRoomFor(job.ticket.origin()) && (mayReturn || suits(taker, job))) {
+        grant(job, taker);
+      }
+    }
+  }
+
+  private boolean suits(Taker taker, OpenJob job) {
+    return fits(taker, job)
+        && !job.avoided.contains(taker.name)
+        && !taker.leases.containsKey(job.ticket.check());
+  }
+
+  private boolean fits(Taker taker, OpenJob job) {
+    long needed = job.ticket.memoryBytes();
+    return needed <= taker.capacity.memoryBytes() || needed > mostMemoryBytes;
+  }
+
+  private void grant(OpenJob job, Taker taker) {
+    firstGrantAtNanos = Objects.requireNonNullElse(firstGrantAtNanos, now);
+    boolean inDoubt = job.inDoubt || job.inherited && now - firstGrantAtNanos < DOUBT_NANOS;
+    job.inDoubt = false;
+    takers.change(taker, () -> takers.served(taker));
+    Lease lease = attach(job, taker);
+    lease.inDoubt = inDoubt;
+    taker.unsent.add(lease);
+    taker.silentAtNanos = Math.min(taker.silentAtNanos, now + period().multipliedBy(3).toNanos());
+    withNews.add(taker);
+    if (job.ticket.origin() == JobOrigin.AD_HOC) {
+      lastAsked.putLast(job.ticket.check().runId(), taker.name);
+      if (lastAsked.size() > MOST_REMEMBERED_RUNS) {
+        lastAsked.pollFirstEntry();
+      }
+    }
+  }
+
+  /** The machines that have something new to hear, each once. */
+  List<Taker> takeNews() {
+    List<Taker> all = List.copyOf(withNews);
+    withNews.clear();
+    return all;
+  }
+
+  private Lease attach(OpenJob job, Taker taker) {
+    var lease = new Lease(job, taker, leases++);
+    withdraw(job);
+    job.inherited = false;
+    job.leases.add(lease);
+    taker.leases.put(job.ticket.check(), lease);
+    count(lease, 1);
+    reviewLag(job);
+    return lease;
+  }
+
+  private void release(Lease lease) {
+    detach(lease);
+    reviewLag(lease.job);
+    if (lease.job.leases.isEmpty()) {
+      unsure.add(lease.job);
+    }
+  }
+
+  private void detach(Lease lease) {
+    lease.job.leases.remove(lease);
+    lease.taker.leases.remove(lease.ticket.check());
+    lease.taker.unsent.remove(lease);
+    count(lease, -1);
+  }
+
+  private void count(Lease lease, int sign) {
+    takers.change(lease.taker, () -> lease.taker.count(lease, sign));
+    lines.get(lease.ticket.origin()).update(lease.ticket, false, sign * lease.load());
+  }
+
+  private void reviewLag(OpenJob job) {
+    if (job.leases.size() == 1 && job.leases.getFirst().lags()) {
+      lagging.add(job.ticket);
+    } else {
+      lagging.remove(job.ticket);
+    }
+  }
+
+  private void place(OpenJob job) {
+    withdraw(job);
+    if (job.dueAtNanos > now || job.inherited && isHearing()) {
+      notDue.add(job);
+    } else {
+      lines.get(job.ticket.origin()).update(job.ticket, true, 0);
+    }
+  }
+
+  private void withdraw(OpenJob job) {
+    unsure.remove(job);
+    notDue.remove(job);
+    misfits.remove(job);
+    lines.get(job.ticket.origin()).update(job.ticket, false, 0);
+  }
+}

@@ -1,0 +1,12 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.jobs.JobProgress;
+
+/**
+ * What the leader knows of the queue.
+ *
+ * @param workers how many are calling, without the nodes
+ * @param holder who has the job that was asked about, or null
+ * @param progress how far that has come, or null
+ */
+public record QueueView(int workers, long workerCores, String holder, JobProgress progress) {}

@@ -1,0 +1,123 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The nodes and workers that call the leader, and which of them should have a job. */
+final class Takers {
+  /** Where workers have so many times their cores, the nodes only keep and serve. */
+  private static final int WORKERS_SUFFICE_FROM = 4;
+
+  /** A replica is chosen though it has so many slots a core more than the idlest machine. */
+  private static final int WORTH_A_TRANSFER = 8;
+
+  private static final Comparator<Taker> BEST_FIRST =
+      Comparator.comparing((Taker it) -> it.capacity.slow())
+          .thenComparingDouble(Taker::load)
+          .thenComparing(it -> it.capacity.kind())
+          .thenComparingLong(it -> it.turn);
+
+  private final Map<String, Taker> byName = new LinkedHashMap<>();
+  private final Map<JobOrigin, NavigableSet<Taker>> withRoom = new EnumMap<>(JobOrigin.class);
+  private long turns;
+  private boolean sparesNodes;
+
+  Takers() {
+    for (JobOrigin origin : JobOrigin.values()) {
+      withRoom.put(origin, new TreeSet<>(BEST_FIRST));
+    }
+  }
+
+  Optional<Taker> named(String name) {
+    return Optional.ofNullable(byName.get(name));
+  }
+
+  Collection<Taker> all() {
+    return byName.values();
+  }
+
+  Taker add(WorkCall first) {
+    var taker = new Taker(first);
+    served(taker);
+    byName.put(taker.name, taker);
+    return taker;
+  }
+
+  void remove(Taker taker) {
+    withRoom.values().forEach(set -> set.remove(taker));
+    byName.remove(taker.name);
+  }
+
+  /** Every change to a taker's load, capacity or turn must be made in here. */
+  void change(Taker taker, Runnable change) {
+    withRoom.values().forEach(set -> set.remove(taker));
+    change.run();
+    if (!(sparesNodes && taker.capacity.isNode())) {
+      withRoom.forEach(
+          (origin, set) -> {
+            if (taker.hasRoomFor(origin)) {
+              set.add(taker);
+            }
+          });
+    }
+  }
+
+  void served(Taker taker) {
+    taker.turn = turns++;
+  }
+
+  /** Decides anew whether nodes take only the jobs that no worker can. */
+  void reviewNodes() {
+    boolean spares = cores(false) > 0 && cores(false) >= WORKERS_SUFFICE_FROM * cores(true);
+    if (spares != sparesNodes) {
+      sparesNodes = spares;
+      all().forEach(taker -> change(taker, () -> {}));
+    }
+  }
+
+  long cores(boolean ofNodes) {
+    return all().stream()
+        .filter(it -> it.capacity.isNode() == ofNodes)
+        .mapToLong(it -> it.capacity.cores())
+        .sum();
+  }
+
+  boolean anyHasRoomFor(JobOrigin origin) {
+    return !withRoom.get(origin).isEmpty();
+  }
+
+  /** The idlest, or a node that has the run and is nearly as idle. */
+  Optional<Taker> best(Ticket job, Predicate<Taker> suits) {
+    NavigableSet<Taker> ready = withRoom.get(job.origin());
+    Optional<Taker> idlest = ready.stream().filter(suits).findFirst();
+    return idlest.map(
+        best ->
+            job.replicas().stream()
+                .flatMap(node -> named(node).stream())
+                .filter(it -> best.capacity.isNode() && ready.contains(it) && suits.test(it))
+                .filter(it -> !it.capacity.slow() && it.load() <= best.load() + WORTH_A_TRANSFER)
+                .filter(it -> job.slots() < Ticket.A_CORE || isNoWorseKind(it, best))
+                .findFirst()
+                .orElse(best));
+  }
+
+  private static boolean isNoWorseKind(Taker one, Taker other) {
+    return one.capacity.kind().compareTo(other.capacity.kind()) <= 0;
+  }
+
+  /** The idlest first. */
+  Stream<Taker> idle() {
+    return withRoom.get(JobOrigin.AD_HOC).stream()
+        .takeWhile(it -> !it.capacity.slow() && it.load() < Ticket.A_CORE)
+        .filter(Taker::isIdle);
+  }
+}

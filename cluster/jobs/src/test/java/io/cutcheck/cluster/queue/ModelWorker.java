@@ -1,0 +1,131 @@
+package io.cutcheck.cluster.queue;
+
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.jobs.HeldJob;
+import io.cutcheck.cluster.jobs.JobHolder;
+import io.cutcheck.cluster.jobs.JobRecord;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A machine of one core, on which a job only takes time. Small jobs go first in every other slice,
+ * as they do in the real scheduler.
+ */
+final class ModelWorker implements JobHolder {
+  private static final Duration SLICE = Duration.ofMillis(50);
+  private static final Duration STUCK_AFTER = Duration.ofSeconds(1);
+
+  private static final class Held {
+    JobRecord job;
+    long sinceNanos;
+    double left;
+    boolean begun;
+  }
+
+  double speed = 1;
+  private final SimulatedFarm farm;
+  private final BackgroundTasks tasks;
+  private final Clock clock;
+  private final Map<CheckId, Held> held = new LinkedHashMap<>();
+  private final Semaphore arrived = new Semaphore(0);
+  private Runnable listener;
+  private boolean smallFirst;
+  private double worked;
+  private double usualSmall = 0.05;
+  private boolean slow;
+
+  ModelWorker(SimulatedFarm farm, BackgroundTasks tasks) {
+    this.farm = farm;
+    this.tasks = tasks;
+    clock = tasks.clock();
+  }
+
+  /** It finds out as the real one does, by working for a while. */
+  boolean isSlow() {
+    return slow;
+  }
+
+  @Override
+  public void start(Runnable wantsMore) {
+    listener = wantsMore;
+    tasks.repeat("working", Duration.ZERO, this::slice);
+  }
+
+  @Override
+  public void accept(JobRecord record, boolean inDoubt) {
+    var job = new Held();
+    job.job = record;
+    job.sinceNanos = clock.nanoTime();
+    job.left = farm.secondsOf(record.id());
+    held.putIfAbsent(record.id(), job);
+    arrived.release();
+  }
+
+  @Override
+  public void end(CheckId id, long since) {
+    if (held.containsKey(id) && held.get(id).job.claim().since() == since) {
+      held.remove(id);
+    }
+  }
+
+  @Override
+  public List<HeldJob> held() {
+    return held.values().stream()
+        .map(it -> new HeldJob(it.job.id(), it.job.claim().since(), phaseOf(it), null))
+        .toList();
+  }
+
+  private HeldJob.Phase phaseOf(Held job) {
+    if (job.begun) {
+      return job.left > 1e9 ? HeldJob.Phase.LONG : HeldJob.Phase.RUNNING;
+    }
+    return clock.hasElapsed(STUCK_AFTER, job.sinceNanos)
+        ? HeldJob.Phase.STUCK
+        : HeldJob.Phase.WAITING;
+  }
+
+  @Override
+  public Duration usualSmallJob() {
+    return Duration.ofMillis((long) (1000 * usualSmall));
+  }
+
+  @Override
+  public boolean hasStopped() {
+    return false;
+  }
+
+  private void slice() throws InterruptedException {
+    if (held.isEmpty()) {
+      arrived.acquire();
+      arrived.drainPermits();
+      return;
+    }
+    smallFirst = !smallFirst;
+    Held job =
+        held.values().stream()
+            .min(
+                Comparator.comparing(it -> smallFirst != (it.job.run().facts().memoryBytes() == 1)))
+            .orElseThrow();
+    job.begun = true;
+    double step = Math.min(job.left, speed * SLICE.toMillis() / 1000);
+    clock.sleep(Duration.ofNanos(1 + (long) (step / speed * 1e9)));
+    job.left -= step;
+    worked += step / speed;
+    if (worked >= 0.4) {
+      slow = speed < 1.0 / 3;
+      worked = 0;
+    }
+    if (job.left <= 0 && held.remove(job.job.id(), job)) {
+      double seconds = farm.secondsOf(job.job.id());
+      usualSmall += seconds < 1 ? (seconds / speed - usualSmall) / 8 : 0;
+      farm.publish(job.job);
+      listener.run();
+    }
+  }
+}
