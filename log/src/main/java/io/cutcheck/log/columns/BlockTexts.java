@@ -1,10 +1,18 @@
 package io.cutcheck.log.columns;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The texts of one block, numbered from 0. Those that are interned get one number each. */
 final class BlockTexts {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int HEAD_BYTES = 2 * Long.BYTES;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private final ByteSink all = new ByteSink();
 
   /** No output depends on it. */
@@ -12,6 +20,9 @@ final class BlockTexts {
 
   private int[] starts = new int[64];
   private int count;
+
+  /** Two words for each interned text: its first bytes, which are all of a short one. */
+  private long[] heads = new long[128];
 
   /** Open addressing. A slot has a hash in its upper half, and a number plus 1 in its lower. */
   private long[] slots = new long[64];
@@ -39,32 +50,56 @@ final class BlockTexts {
     all.add(bytes, from, to);
     if (count + 2 > starts.length) {
       starts = Arrays.copyOf(starts, 2 * starts.length);
+      heads = Arrays.copyOf(heads, 2 * starts.length);
     }
     starts[count + 1] = all.length;
     return count++;
   }
 
   int intern(byte[] bytes, int from, int to) {
-    long mixed = seed;
-    for (int i = from; i < to; i++) {
-      mixed = (mixed ^ mixed >>> 32 ^ bytes[i]) * 0x9E3779B97F4A7C15L;
+    long first = word(bytes, from, to);
+    long second = word(bytes, from + Long.BYTES, to);
+    long mixed = mix(mix(seed + to - from, first), second);
+    for (int at = from + HEAD_BYTES; at < to; at += Long.BYTES) {
+      mixed = mix(mixed, word(bytes, at, to));
     }
     int hash = (int) (mixed >>> 32);
     int slot = hash & slots.length - 1;
     while (slots[slot] != 0) {
       int text = (int) slots[slot] - 1;
-      if ((int) (slots[slot] >>> 32) == hash
-          && Arrays.equals(all.bytes, starts[text], starts[text + 1], bytes, from, to)) {
+      if ((heads[2 * text] ^ first | heads[2 * text + 1] ^ second | length(text) ^ to - from) == 0
+          && (to - from <= HEAD_BYTES
+              || Arrays.equals(all.bytes, starts[text], starts[text + 1], bytes, from, to))) {
         return text;
       }
       slot = slot + 1 & slots.length - 1;
     }
     int text = append(bytes, from, to);
+    heads[2 * text] = first;
+    heads[2 * text + 1] = second;
     slots[slot] = (long) hash << 32 | text + 1;
-    if (2 * ++interned > slots.length) {
+    if (4 * ++interned > slots.length) {
       grow();
     }
     return text;
+  }
+
+  private static long mix(long hash, long word) {
+    long mixed = (hash ^ word) * GOLDEN_RATIO;
+    return (mixed ^ mixed >>> 32) * GOLDEN_RATIO;
+  }
+
+  /** Up to eight bytes from here, and zeros in the place of those after the end. */
+  private static long word(byte[] bytes, int at, int end) {
+    int size = Math.max(0, Math.min(end - at, Long.BYTES));
+    if (at <= bytes.length - Long.BYTES) {
+      return (long) WORDS.get(bytes, at) & ~(-1L << 4 * size << 4 * size);
+    }
+    long word = 0;
+    for (int i = 0; i < size; i++) {
+      word |= (bytes[at + i] & 0xFFL) << Byte.SIZE * i;
+    }
+    return word;
   }
 
   private void grow() {

@@ -56,16 +56,23 @@ final class ColumnBuffer {
     lastEvent = 0;
   }
 
-  void add(int owner, long value, long key, int form) {
+  /** For the kinds that have no keys and forms, which are most entries. */
+  void add(int owner, long value) {
     if (size == owners.length) {
       owners = Arrays.copyOf(owners, 2 * size);
       values = Arrays.copyOf(values, 2 * size);
+    }
+    owners[size] = owner;
+    values[size++] = value;
+  }
+
+  void add(int owner, long value, long key, int form) {
+    if (size >= keys.length) {
       keys = Arrays.copyOf(keys, 2 * size);
       forms = Arrays.copyOf(forms, 2 * size);
     }
-    owners[size] = owner;
-    values[size] = value;
     keys[size] = key;
-    forms[size++] = form;
+    forms[size] = form;
+    add(owner, value);
   }
 }

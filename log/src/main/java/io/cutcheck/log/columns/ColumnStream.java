@@ -9,7 +9,7 @@ import java.io.OutputStream;
  */
 public final class ColumnStream {
   private final OutputStream out;
-  private final BlockEncoder encoder = new BlockEncoder();
+  private final BlockEncoder encoder;
   private final BlockChain chain;
 
   /**
@@ -19,10 +19,21 @@ public final class ColumnStream {
    *     ended in {@code .jsonl}, {@code .jsonl.zst} or {@code .jsonl.gz}
    */
   public ColumnStream(OutputStream out, int source) throws IOException {
+    this(out, source, new BlockEncoder());
+  }
+
+  private ColumnStream(OutputStream out, int source, BlockEncoder encoder) throws IOException {
+    this.encoder = encoder;
     this.out = out;
     byte[] header = BlockChain.header(source);
     chain = new BlockChain(header);
     out.write(header);
+  }
+
+  /** Starts another log with this one's buffers, which saves growing them. This one is over. */
+  public ColumnStream next(OutputStream nextOut, int source) throws IOException {
+    encoder.block.clear();
+    return new ColumnStream(nextOut, source, encoder);
   }
 
   /** Takes the description of each event. It is always the same object. */

@@ -137,7 +137,7 @@ public final class EventColumns {
 
   /** Gives the event its label. */
   public void label(int text) {
-    block.add(block.column(ColumnBuffer.LABEL), text, 0, 0);
+    block.add(block.column(ColumnBuffer.LABEL), text);
   }
 
   /** Gives the event its {@code meta}, one JSON value with no line feed. */
@@ -172,7 +172,7 @@ public final class EventColumns {
 
   /** Gives a variable a value. */
   public void set(int name, int type, long value) {
-    block.add(block.column(ColumnBuffer.VARIABLE, name, type), value, 0, 0);
+    block.add(block.column(ColumnBuffer.VARIABLE, name, type), value);
   }
 
   /** Gives a map's key a value. */

@@ -83,9 +83,14 @@ final class OpenBlock {
     column.add(last, value, key, form);
   }
 
+  void add(ColumnBuffer column, long value) {
+    touch(column);
+    column.add(last, value);
+  }
+
   void addField(ColumnBuffer column, long value) {
     touch(column);
-    column.add(unnamed[ColumnBuffer.SEND].size, value, 0, 0);
+    column.add(unnamed[ColumnBuffer.SEND].size, value);
   }
 
   private void touch(ColumnBuffer column) {
