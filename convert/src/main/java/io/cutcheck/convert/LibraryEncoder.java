@@ -9,12 +9,13 @@ import java.io.UncheckedIOException;
 
 /** The logging library's encoder, in the shape in which the reader drives it. */
 final class LibraryEncoder implements ColumnEncoder {
-  private final ColumnStream stream;
-  private final EventColumns event;
+  private ColumnStream stream;
+  private EventColumns event;
 
-  LibraryEncoder(OutputStream out, int source) {
+  @Override
+  public void start(OutputStream out, int source) {
     try {
-      stream = new ColumnStream(out, source);
+      stream = stream == null ? new ColumnStream(out, source) : stream.next(out, source);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -34,6 +35,11 @@ final class LibraryEncoder implements ColumnEncoder {
   @Override
   public int key(byte[] bytes, int from, int to) {
     return event.key(bytes, from, to);
+  }
+
+  @Override
+  public int key(long integer) {
+    return event.key(integer);
   }
 
   @Override

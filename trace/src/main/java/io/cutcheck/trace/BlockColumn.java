@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import java.util.function.IntUnaryOperator;
+
 /**
  * One decoded column of a block. Its arrays may be longer than it needs, so that the next column
  * can use them again. Strings are indexes into the block's.
@@ -70,12 +72,21 @@ final class BlockColumn {
 
   int texts;
 
-  void makeRoom(int capacity) {
-    owners = new int[capacity];
-    values = new long[capacity];
-    codes = new long[capacity];
-    numbers = new long[capacity];
-    textStarts = new int[capacity + 1];
+  /** In the arrays that its kind needs. */
+  void makeRoom(IntUnaryOperator capacity) {
+    boolean hasNumbers = kind == Kind.TS || kind == Kind.MAP || kind.hasIds();
+    boolean hasTexts = kind == Kind.ANY_TS || kind == Kind.META || kind.hasIds();
+    if (owners.length < size) {
+      owners = new int[capacity.applyAsInt(size)];
+      values = new long[owners.length];
+    }
+    if (hasNumbers && numbers.length < size) {
+      codes = new long[owners.length];
+      numbers = new long[owners.length];
+    }
+    if (hasTexts && textStarts.length <= size) {
+      textStarts = new int[owners.length + 1];
+    }
   }
 
   static boolean isPut(long operation) {

@@ -81,6 +81,10 @@ final class BlockDecoder {
     return strings;
   }
 
+  int length(int string) {
+    return stringStarts[string + 1] - stringStarts[string];
+  }
+
   /** Valid until another string or text is asked for. */
   JsonString string(long index) {
     return view(stringStarts, (int) index);
@@ -145,9 +149,7 @@ final class BlockDecoder {
     column.size = isNew ? block.weigh(body.varint()) : (int) body.varint();
     column.texts = 0;
     require(column.size > 0, "a column has no entry");
-    if (column.owners.length < column.size) {
-      column.makeRoom(roomFor(column.size));
-    }
+    column.makeRoom(this::roomFor);
     if (scratch.length < column.size) {
       scratch = new long[column.owners.length];
     }

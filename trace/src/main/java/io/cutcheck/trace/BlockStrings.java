@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class BlockStrings {
   private final BlockDecoder decoder;
   private final PartialTrace partial;
+  private final JsonString spelling = new JsonString();
 
   // By index, the number plus one, or 0 until it is known.
   private int[] values = {};
@@ -72,18 +73,25 @@ final class BlockStrings {
   }
 
   void addIds(BlockColumn column, MessageIds ids) {
+    long bytes = 0;
     for (int i = 0; i < column.size; i++) {
       int index = (int) column.codes[i];
       long number = column.numbers[i];
       if (index == BlockColumn.WHOLE) {
         ids.add(decoder.text(column, number));
-        continue;
+      } else if (ids.addCounter(prefixOf(index, ids), number)) {
+        bytes += MemoryAccount.MESSAGE_END + decoder.length(index) + ByteWords.digitsOf(number);
+      } else {
+        ids.add(spelling.spell(decoder.string(index), number));
       }
-      JsonString prefix = decoder.string(index);
-      if (prefixes[index] == 0) {
-        prefixes[index] = ids.numberOf(prefix) + 1;
-      }
-      ids.add(prefix, prefixes[index] - 1, number);
     }
+    partial.memory.spend(bytes);
+  }
+
+  private int prefixOf(int index, MessageIds ids) {
+    if (prefixes[index] == 0 && ids.areCounters()) {
+      prefixes[index] = ids.numberOf(decoder.string(index)) + 1;
+    }
+    return prefixes[index] - 1;
   }
 }

@@ -77,6 +77,22 @@ final class ByteWords {
     return firstMarked((values + 0x76 * ONES | values) & HIGH_BITS);
   }
 
+  /** How many of a text's last bytes are digits. */
+  static int trailingDigits(byte[] bytes, int from, int end) {
+    int count = 0;
+    if (end >= Long.BYTES) {
+      long values = Long.reverseBytes(word(bytes, end - Long.BYTES)) ^ '0' * ONES;
+      count = firstMarked((values + 0x76 * ONES | values) & HIGH_BITS);
+      if (count < Long.BYTES) {
+        return Math.min(count, end - from);
+      }
+    }
+    while (count < end - from && bytes[end - 1 - count] >= '0' && bytes[end - 1 - count] <= '9') {
+      count++;
+    }
+    return Math.min(count, end - from);
+  }
+
   static int digitsEnd(byte[] bytes, int from) {
     int at = from;
     int count;

@@ -3,22 +3,21 @@ package io.cutcheck.trace;
 import java.io.OutputStream;
 
 /**
- * Writes one column log, event by event. The one encoder is the logging library's, which this
- * module can't depend on. Texts, ids and keys are given as WTF-8, and then go by the numbers that
- * they get. Those of ids and keys hold until the event ends.
+ * Writes one column log after another, event by event. The one encoder is the logging library's,
+ * which this module can't depend on. Texts, ids and keys are given as WTF-8, and then go by the
+ * numbers that they get. Those of ids and keys hold until the event ends.
  */
 public interface ColumnEncoder {
-  /** Starts a log, which is written to memory. */
-  interface Factory {
-    /** The source is the byte of that name in the header. */
-    ColumnEncoder start(OutputStream out, int source);
-  }
+  /** Starts a log in memory, with this source in its header. The last log may be unfinished. */
+  void start(OutputStream out, int source);
 
   int text(byte[] bytes, int from, int to);
 
   int id(byte[] bytes, int from, int to);
 
   int key(byte[] bytes, int from, int to);
+
+  int key(long integer);
 
   void timestamp(long floor, long fraction);
 

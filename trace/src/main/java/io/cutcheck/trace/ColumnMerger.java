@@ -19,7 +19,7 @@ record ColumnMerger(List<ColumnBuilder> pieces, Events events, StringNumbering s
         part -> part.firstEvent + part.firstProcess,
         (index, positions, batch, count) -> {
           System.arraycopy(positions, 0, states, index, count);
-          setAll(values, index, batch, count);
+          values.setAll(index, batch, count);
         });
     int[] first = new int[events.processCount() + 1];
     for (int process = 0; process < events.processCount(); process++) {
@@ -47,15 +47,9 @@ record ColumnMerger(List<ColumnBuilder> pieces, Events events, StringNumbering s
         part -> part.firstMessage,
         (index, positions, batch, count) -> {
           messages.add(index, positions, count);
-          setAll(values, index, batch, count);
+          values.setAll(index, batch, count);
         });
     return new Field(any().name, any().type, messages, values);
-  }
-
-  private static void setAll(PackedLongs values, int index, long[] batch, int count) {
-    for (int i = 0; i < count; i++) {
-      values.set(index + i, batch[i]);
-    }
   }
 
   /**
@@ -67,8 +61,12 @@ record ColumnMerger(List<ColumnBuilder> pieces, Events events, StringNumbering s
     read(
         part -> part.firstEvent,
         (_, positions, batch, count) -> {
-          for (int i = 0; i < count; i++) {
-            values.set(positions[i], batch[i]);
+          if (isRun(positions, count)) {
+            values.setAll(positions[0], batch, count);
+          } else {
+            for (int i = 0; i < count; i++) {
+              values.set(positions[i], batch[i]);
+            }
           }
           for (int i = 0; present != null && i < count; i++) {
             present[positions[i] >>> 6] |= 1L << positions[i];
@@ -82,6 +80,14 @@ record ColumnMerger(List<ColumnBuilder> pieces, Events events, StringNumbering s
       }
     }
     return values;
+  }
+
+  private static boolean isRun(int[] positions, int count) {
+    int differences = 0;
+    for (int i = 0; i < count; i++) {
+      differences |= positions[i] - i ^ positions[0];
+    }
+    return differences == 0;
   }
 
   private void read(ToIntFunction<PartialTrace> offset, BatchReader reader) {

@@ -54,14 +54,17 @@ final class EventLengths {
 
   /** That of the entry's text, id or key. */
   private int ownLength(BlockColumn column, int i) {
-    long code = column.codes[i];
+
     return switch (column.kind) {
       case ANY_TS, META -> decoder.text(column, i).length;
       case SEND, RECV, RECV_AGAIN ->
-          code == BlockColumn.WHOLE
+          column.codes[i] == BlockColumn.WHOLE
               ? decoder.text(column, column.numbers[i]).length
-              : decoder.string(code).length;
-      case MAP -> (code & BlockColumn.TEXT_KEY) == 0 ? 0 : decoder.string(column.numbers[i]).length;
+              : decoder.string(column.codes[i]).length;
+      case MAP ->
+          (column.codes[i] & BlockColumn.TEXT_KEY) == 0
+              ? 0
+              : decoder.string(column.numbers[i]).length;
       default -> 0;
     };
   }

@@ -1,9 +1,11 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /** The JSON string that was read last, as UTF-8 without escapes. Copied only if it had any. */
 final class JsonString {
+  private static final int MOST_DIGITS = 19;
   private static final String ESCAPES = "\"\\/bfnrt";
   private static final String ESCAPED = "\"\\/\b\f\n\r\t";
 
@@ -146,6 +148,27 @@ final class JsonString {
       rest /= 10;
     }
     return this;
+  }
+
+  /** Its value, if it is the plain decimal text of a 64-bit integer. */
+  OptionalLong integer() {
+    boolean negative = length > 1 && bytes[from] == '-';
+    int first = negative ? from + 1 : from;
+    int digits = from + length - first;
+    if (digits == 0 || digits > MOST_DIGITS || bytes[first] == '0' && length > 1) {
+      return OptionalLong.empty();
+    }
+    long value = 0;
+    for (int at = first; at < from + length; at++) {
+      if (bytes[at] < '0' || bytes[at] > '9') {
+        return OptionalLong.empty();
+      }
+      value = value * 10 + bytes[at] - '0';
+    }
+    // Nineteen digits fit 64 bits without a sign.
+    return value >= 0 || negative && value == Long.MIN_VALUE
+        ? OptionalLong.of(negative ? -value : value)
+        : OptionalLong.empty();
   }
 
   String quoted() {

@@ -1,67 +1,167 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.OptionalLong;
 
 /**
  * Numbers the keys of all the maps of a {@link PartialTrace} together, since the maps of one system
- * mostly share theirs.
+ * mostly share theirs. A key that is the plain decimal text of an integer is kept as that integer.
  */
 final class KeyTable {
-  private static final JsonString NOTHING = JsonString.of("");
+  static final int ABSENT = -1;
 
-  final StringTable texts = new StringTable();
-
-  private final JsonString digits = new JsonString();
-
-  /** By key, the patch that named it last. */
-  private long[] lastPatch = new long[8];
+  private static final int DIRECT_SLOTS_A_KEY = 32;
+  private static final int MOST_DIRECT_SLOTS = 1 << 26;
 
   /** For {@link MapBuilder}: by key, the replay in which it is present, and then its value. */
   long[] contents = new long[2 * 8];
 
   long replay;
 
-  /** A cache of keys plus one. Log indexes and counters find theirs here without a hash. */
-  private int[] byInteger = {};
+  /** By key, its integer, or else its number among the texts. */
+  private long[] spellings = new long[8];
 
+  private final BitSet isText = new BitSet();
+  private final StringTable texts = new StringTable();
+
+  // These hold keys plus one. Log indexes and counters find theirs without a hash.
+  private int[] byText = new int[8];
+  private int[] direct = new int[DIRECT_SLOTS_A_KEY * 8];
+  private int[] hashed = new int[16];
+
+  /** By key, the patch that named it last. */
+  private long[] lastPatch = new long[8];
+
+  private int size;
+  private int hashedCount;
   private long patch;
   private int firstOfPatch;
+
+  int size() {
+    return size;
+  }
+
+  boolean isInteger(int key) {
+    return !isText.get(key);
+  }
+
+  long integer(int key) {
+    return spellings[key];
+  }
+
+  /** Points the given string at a key that is no integer, and returns it. */
+  JsonString text(int key, JsonString into) {
+    return texts.view((int) spellings[key], into);
+  }
 
   /** The key's number, which is new if it is the table's size before. */
   int numberOf(JsonString text) {
     long word = ByteWords.word(text.bytes, text.from);
     boolean small = text.length < 8 && ByteWords.leadingDigits(word) >= text.length;
-    int integer =
-        small && text.length > 0 && (byte) word != '0'
-            ? (int) ByteWords.decimal(word, text.length)
-            : Integer.MAX_VALUE;
-    int key = integer < byInteger.length ? byInteger[integer] - 1 : -1;
-    return key >= 0 ? key : lookUp(text, integer);
+    return small && text.length > 0 && (byte) word != '0'
+        ? numberOf(ByteWords.decimal(word, text.length))
+        : numberOfAny(text);
   }
 
-  /** The number of the key that is this integer's text, or -1 if it has to be spelled. */
-  int cached(long integer) {
-    return integer >= 0 && integer < byInteger.length ? byInteger[(int) integer] - 1 : -1;
+  private int numberOfAny(JsonString text) {
+    OptionalLong integer = text.integer();
+    if (integer.isPresent()) {
+      return numberOf(integer.getAsLong());
+    }
+    int number = texts.intern(text);
+    if (number == byText.length) {
+      byText = Arrays.copyOf(byText, 2 * number);
+    }
+    if (byText[number] == 0) {
+      isText.set(size);
+      byText[number] = add(number) + 1;
+    }
+    return byText[number] - 1;
   }
 
   int numberOf(long integer) {
-    int small = integer >= 0 && integer < Integer.MAX_VALUE ? (int) integer : Integer.MAX_VALUE;
-    return lookUp(
-        integer < 0 ? JsonString.of(Long.toString(integer)) : digits.spell(NOTHING, integer),
-        small);
+    int key = find(integer);
+    return key != ABSENT ? key : addInteger(integer);
   }
 
-  private int lookUp(JsonString text, int integer) {
-    int key = texts.intern(text);
-    if (key == lastPatch.length) {
-      lastPatch = Arrays.copyOf(lastPatch, 2 * key);
-      contents = Arrays.copyOf(contents, 4 * key);
-      byInteger = Arrays.copyOf(byInteger, 16 * key);
+  int find(long integer) {
+    return (integer >= 0 && integer < direct.length
+            ? direct[(int) integer]
+            : hashed[slotOf(integer)])
+        - 1;
+  }
+
+  /** The number here of each key of the other table. Those that are new are added. */
+  int[] numbersOf(KeyTable other) {
+    int[] numbers = new int[other.size];
+    var text = new JsonString();
+    for (int key = 0; key < numbers.length; key++) {
+      numbers[key] =
+          other.isInteger(key) ? numberOf(other.integer(key)) : numberOf(other.text(key, text));
     }
-    if (integer < byInteger.length) {
-      byInteger[integer] = key + 1;
+    return numbers;
+  }
+
+  private int addInteger(long integer) {
+    int key = add(integer);
+    if (2 * hashedCount >= hashed.length) {
+      rehash(direct.length, 4 * hashed.length);
+    } else {
+      place(key);
     }
     return key;
+  }
+
+  private int add(long spelling) {
+    if (size == spellings.length) {
+      spellings = Arrays.copyOf(spellings, 2 * size);
+      lastPatch = Arrays.copyOf(lastPatch, 2 * size);
+      contents = Arrays.copyOf(contents, 4 * size);
+      growDirectPart();
+    }
+    spellings[size] = spelling;
+    return size++;
+  }
+
+  /** Only if that takes in an integer that is hashed. */
+  private void growDirectPart() {
+    int length = (int) Math.min((long) DIRECT_SLOTS_A_KEY * size, MOST_DIRECT_SLOTS);
+    for (int entry : hashed) {
+      if (entry != 0 && spellings[entry - 1] >= 0 && spellings[entry - 1] < length) {
+        rehash(length, hashed.length);
+        return;
+      }
+    }
+  }
+
+  private void rehash(int directSlots, int hashedSlots) {
+    direct = directSlots == direct.length ? direct : new int[directSlots];
+    hashed = new int[hashedSlots];
+    hashedCount = 0;
+    for (int key = isText.nextClearBit(0); key < size; key = isText.nextClearBit(key + 1)) {
+      place(key);
+    }
+  }
+
+  private void place(int key) {
+    long integer = spellings[key];
+    if (integer >= 0 && integer < direct.length) {
+      direct[(int) integer] = key + 1;
+    } else {
+      hashed[slotOf(integer)] = key + 1;
+      hashedCount++;
+    }
+  }
+
+  /** The slot that holds the integer, or the empty one where it belongs. */
+  private int slotOf(long integer) {
+    int mask = hashed.length - 1;
+    int slot = (int) (ByteWords.hash(integer, 0) >>> 32) & mask;
+    while (hashed[slot] != 0 && spellings[hashed[slot] - 1] != integer) {
+      slot = slot + 1 & mask;
+    }
+    return slot;
   }
 
   /** Notes a key of a patch. False if the patch has named it already. */

@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -13,7 +15,7 @@ final class MapBuilder {
   final ColumnBuilder values;
 
   /** For each change its number in the {@link KeyTable}, or the complement for a removal. */
-  final ColumnBuilder keys;
+  private final RecordBuffer keys;
 
   /** The processes of the whole run whose logs name the map, if only as an empty one. */
   final BitSet owners = new BitSet();
@@ -38,7 +40,7 @@ final class MapBuilder {
   MapBuilder(PartialTrace part, String name) {
     this.part = part;
     this.values = new ColumnBuilder(part, name, null);
-    this.keys = new ColumnBuilder(part, name, ValueType.INTEGER);
+    this.keys = new RecordBuffer(part.allocator);
   }
 
   /** The current process's log names the map. */
@@ -95,7 +97,23 @@ final class MapBuilder {
 
   private void record(int state, int key, long value) {
     values.add(state, value);
-    keys.add(state, key);
+    keys.reserve(Long.BYTES);
+    ByteWords.putWord(keys.bytes, keys.end, key);
+    keys.end += Integer.BYTES;
+  }
+
+  /** Copies each change's key to the array from this place on, and returns the place after them. */
+  int copyKeys(int[] into, int from) {
+    int at = from;
+    for (SlabAllocator.Block block : keys.blocks()) {
+      int count = (block.to() - block.from()) / Integer.BYTES;
+      ByteBuffer.wrap(block.bytes(), block.from(), block.to() - block.from())
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .asIntBuffer()
+          .get(into, at, count);
+      at += count;
+    }
+    return at;
   }
 
   /** Starts from an empty map, and keeps the writes that change it. */

@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -13,13 +14,11 @@ final class MapMerger {
   private final List<PartialTrace> parts;
   private final Strings strings;
 
-  /** By part, the run's number for each of the part's keys. */
-  private final int[][] keyNumbers;
+  /** The first part's table becomes the run's. */
+  private final KeyTable all;
 
-  // By the run's number for a key.
-  private final StringTable keyTexts;
-  private final long[] integers;
-  private final BitSet notIntegers = new BitSet();
+  /** For each later part, the run's number for each of the part's keys. */
+  private final int[][] keyNumbers;
 
   /** Arrays of zeros, one for each key. A run may have many small maps, so they are used again. */
   private final Queue<int[]> spareTables = new ConcurrentLinkedQueue<>();
@@ -27,74 +26,95 @@ final class MapMerger {
   MapMerger(List<PartialTrace> parts, Strings strings) {
     this.parts = parts;
     this.strings = strings;
-    KeyTable all = parts.getFirst().keys;
-    keyNumbers =
-        parts.stream().map(part -> part.keys.texts.map(all::numberOf)).toArray(int[][]::new);
-    keyTexts = all.texts;
-    integers = new long[keyTexts.size()];
-    for (int key = 0; key < integers.length; key++) {
-      OptionalLong integer = all.texts.integer(key);
-      integers[key] = integer.orElse(0);
-      notIntegers.set(key, integer.isEmpty());
-    }
+    all = parts.getFirst().keys;
+    keyNumbers = parts.stream().skip(1).map(part -> all.numbersOf(part.keys)).toArray(int[][]::new);
   }
 
   /** The values have been merged as if they were a variable's. The keys get their codes later. */
   MapVariable merge(List<MapBuilder> pieces, Variable values) {
-    int[] keyOf = spareTables.poll() instanceof int[] spare ? spare : new int[integers.length];
     int[] changedKeys = new int[values.size()];
-    var keys = new IntArrayList();
     var owners = new BitSet();
     int first = 0;
     for (MapBuilder piece : pieces) {
-      int[] numbers = keyNumbers[parts.indexOf(piece.keys.part)];
-      piece.keys.read(
-          first,
-          0,
-          (index, _, batch, count) -> {
-            for (int i = 0; i < count; i++) {
-              int removal = (int) (batch[i] >> 31);
-              int number = numbers[(int) batch[i] ^ removal];
-              if (keyOf[number] == 0) {
-                keys.add(number);
-                keyOf[number] = keys.size();
-              }
-              changedKeys[index + i] = keyOf[number] - 1 ^ removal;
-            }
-          });
-      first += piece.keys.size();
+      int end = piece.copyKeys(changedKeys, first);
+      int part = parts.indexOf(piece.values.part);
+      for (int i = first; part > 0 && i < end; i++) {
+        int removal = changedKeys[i] >> 31;
+        changedKeys[i] = keyNumbers[part - 1][changedKeys[i] ^ removal] ^ removal;
+      }
+      first = end;
       owners.or(piece.owners);
     }
-    long[] keyCodes = new long[keys.size()];
-    long[] keyIntegers = new long[keys.size()];
+    int[] keyOf = spareTables.poll() instanceof int[] spare ? spare : new int[all.size()];
+    int[] numbers = new int[Math.min(changedKeys.length, all.size()) + 1];
+    long[] codes = new long[renumber(changedKeys, keyOf, numbers)];
+    long[] integers = new long[codes.length];
     var texts = new BitSet();
-    for (int key = 0; key < keyCodes.length; key++) {
-      int number = keys.getInt(key);
-      keyCodes[key] = number;
-      keyIntegers[key] = integers[number];
-      if (notIntegers.get(number)) {
+    for (int key = 0; key < codes.length; key++) {
+      int number = numbers[key];
+      codes[key] = number;
+      if (all.isInteger(number)) {
+        integers[key] = all.integer(number);
+      } else {
         texts.set(key);
       }
       keyOf[number] = 0;
     }
     spareTables.add(keyOf);
-    var mapKeys = new MapVariable.Keys(keyCodes, keyIntegers, texts);
-    return new MapVariable(values, changedKeys, mapKeys, strings, owners);
+    var keys = new MapVariable.Keys(codes, integers, texts);
+    return new MapVariable(values, changedKeys, keys, strings, owners);
   }
 
-  /** Adds the keys' texts to the run's strings, map by map, and gives the maps their codes. */
+  /**
+   * Numbers a map's keys as they first occur, and returns how many there are. Whether a key is new
+   * can't be predicted, so there is no branch on it.
+   *
+   * @param numbers gets the run's number for each
+   */
+  private static int renumber(int[] changedKeys, int[] keyOf, int[] numbers) {
+    int count = 0;
+    for (int i = 0; i < changedKeys.length; i++) {
+      int removal = changedKeys[i] >> 31;
+      int number = changedKeys[i] ^ removal;
+      int isNew = keyOf[number] - 1 >>> 31;
+      numbers[count] = number;
+      count += isNew;
+      int key = keyOf[number] | count & -isNew;
+      keyOf[number] = key;
+      changedKeys[i] = key - 1 ^ removal;
+    }
+    return count;
+  }
+
+  /** Adds the keys to the run's strings, map by map, and gives the maps their codes. */
   void codeKeys(Collection<MapVariable> maps) {
-    int[] codes = new int[integers.length];
+    int[] codes = new int[all.size()];
+    Arrays.fill(codes, Strings.ABSENT);
     var text = new JsonString();
+    for (int code = 0; code < strings.table.size() && !maps.isEmpty(); code++) {
+      OptionalLong integer = strings.table.view(code, text).integer();
+      if (integer.isPresent() && all.find(integer.getAsLong()) != KeyTable.ABSENT) {
+        codes[all.find(integer.getAsLong())] = code;
+      }
+    }
     for (MapVariable map : maps) {
-      long[] keys = map.keyCodes();
+      map.keys().notIntegers().stream()
+          .map(key -> (int) map.keyCode(key))
+          .filter(number -> codes[number] == Strings.ABSENT)
+          .forEach(number -> codes[number] = strings.table.intern(all.text(number, text)));
+    }
+    var integers = new LongArrayList(all.size());
+    for (MapVariable map : maps) {
+      long[] keys = map.keys().codes();
       for (int key = 0; key < keys.length; key++) {
         int number = (int) keys[key];
-        if (codes[number] == 0) {
-          codes[number] = strings.table.intern(keyTexts.view(number, text));
+        if (codes[number] == Strings.ABSENT) {
+          codes[number] = strings.table.size() + integers.size();
+          integers.add(all.integer(number));
         }
         keys[key] = codes[number];
       }
     }
+    strings.integers = integers.toLongArray();
   }
 }

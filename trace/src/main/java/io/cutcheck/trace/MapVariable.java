@@ -77,9 +77,9 @@ public final class MapVariable {
     return keys.codes[key];
   }
 
-  /** For {@link MapMerger}, which fills them in before anyone reads. */
-  long[] keyCodes() {
-    return keys.codes;
+  /** For {@link MapMerger}, which fills in the codes before anyone reads. */
+  Keys keys() {
+    return keys;
   }
 
   /** The integer that the key spells, or 0 if it spells none. */

@@ -8,11 +8,14 @@ import java.util.List;
 /**
  * Guesses a run's need of memory from the sizes of its files. The need is a little under the length
  * of the text, and about six times its compressed size. The latter is the better guide for logs
- * that repeat themselves, since what does not change is not kept.
+ * that repeat themselves, since what does not change is not kept. Column logs of three workloads
+ * needed 8 to 9 times their length, and 18 to 22 times their compressed size.
  */
 final class MemoryEstimate {
   private static final long BUFFERS = 4 << 20;
   private static final int BYTES_PER_COMPRESSED_BYTE = 7;
+  private static final int BYTES_PER_COLUMN_BYTE = 9;
+  private static final int BYTES_PER_COMPRESSED_COLUMN_BYTE = 22;
   private static final int LONGEST_ZSTD_HEADER = 18;
 
   private MemoryEstimate() {}
@@ -27,6 +30,10 @@ final class MemoryEstimate {
 
   private static long bytesFor(RunFiles.Log log) throws IOException {
     long stored = log.entry().size();
+    if (log.isColumns()) {
+      boolean isPlain = log.compression() == Compression.NONE;
+      return stored * (isPlain ? BYTES_PER_COLUMN_BYTE : BYTES_PER_COMPRESSED_COLUMN_BYTE);
+    }
     if (log.compression() == Compression.ZSTD && stored > LONGEST_ZSTD_HEADER) {
       try (InputStream in = log.entry().content().open()) {
         long firstFrame = Zstd.getFrameContentSize(in.readNBytes(LONGEST_ZSTD_HEADER));

@@ -15,6 +15,7 @@ final class MessageIds {
   /** With more, their table would not stay in the cache, and hashing whole ids is quicker. */
   private static final int MOST_PREFIXES = 1 << 16;
 
+  private static final int MOST_DIGITS = 13;
   private static final int LARGEST_CHUNK = 1 << 13;
 
   /** Takes some words, each a prefix's number above a counter. */
@@ -24,7 +25,7 @@ final class MessageIds {
   }
 
   private final PartialTrace part;
-  private final JsonString spelling = new JsonString();
+  private final JsonString prefix = new JsonString();
   private final List<long[]> fullChunks = new ArrayList<>();
   private long[] chunk = {};
   private int used;
@@ -47,24 +48,44 @@ final class MessageIds {
 
   void add(JsonString id) {
     part.memory.spend(MemoryAccount.MESSAGE_END + id.length);
-    spelledOut().add(id);
-    size++;
+    if (spelled != null || !addIfCounted(id)) {
+      spelledOut().add(id);
+      size++;
+    }
+  }
+
+  private boolean addIfCounted(JsonString id) {
+    int end = id.from + id.length;
+    int digits = ByteWords.trailingDigits(id.bytes, id.from, end);
+    if (digits == 0 || digits > MOST_DIGITS || digits > 1 && id.bytes[end - digits] == '0') {
+      return false;
+    }
+    int high = Math.max(0, digits - Long.BYTES);
+    long counter = ByteWords.decimal(ByteWords.word(id.bytes, end - digits + high), digits - high);
+    if (high > 0) {
+      counter += ByteWords.decimal(ByteWords.word(id.bytes, end - digits), high) * 100_000_000;
+    }
+    prefix.bytes = id.bytes;
+    prefix.from = id.from;
+    prefix.length = id.length - digits;
+    return addCounter(numberOf(prefix), counter);
   }
 
   /** A prefix's number in the partial trace, or -1 if it is not worth one. */
-  int numberOf(JsonString prefix) {
+  int numberOf(JsonString text) {
     return areCounters() && part.prefixes.size() < MOST_PREFIXES
-        ? part.prefixes.intern(prefix)
-        : part.prefixes.find(prefix);
+        ? part.prefixes.intern(text)
+        : part.prefixes.find(text);
   }
 
-  /** Adds the id that is the prefix, which has this {@link #numberOf number}, and the counter. */
-  void add(JsonString prefix, int number, long counter) {
+  /**
+   * Adds an id by its prefix's {@link #numberOf number} and its counter, for which the caller pays.
+   * False if it has to be spelled out.
+   */
+  boolean addCounter(int number, long counter) {
     if (spelled != null || number < 0 || counter > COUNTER_MASK) {
-      add(spelling.spell(prefix, counter));
-      return;
+      return false;
     }
-    part.memory.spend(MemoryAccount.MESSAGE_END + prefix.length + ByteWords.digitsOf(counter));
     if (used == chunk.length) {
       fullChunks.add(chunk);
       chunk = new long[Math.clamp(size, 8, LARGEST_CHUNK)];
@@ -72,6 +93,7 @@ final class MessageIds {
     }
     chunk[used++] = (long) number << COUNTER_BITS | counter;
     size++;
+    return true;
   }
 
   /** Only while they {@link #areCounters}. */
@@ -90,7 +112,7 @@ final class MessageIds {
 
   private IdPartitions spellOut() {
     var ids = new IdPartitions(part.allocator);
-    var prefix = new JsonString();
+
     var id = new JsonString();
     read(
         (_, words, count) -> {

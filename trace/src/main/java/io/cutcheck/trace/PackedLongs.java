@@ -30,6 +30,55 @@ final class PackedLongs {
     words[index >>> logOfPerWord] |= value - least << (index << logOfBits);
   }
 
+  /** As {@link #set} for some consecutive values. A word is stored whole, and never loaded. */
+  void setAll(int index, long[] values, int count) {
+    if (mask == 0) {
+      return;
+    }
+    int perWord = 1 << logOfPerWord;
+    int head = Math.min(count, -index & perWord - 1);
+    int whole = count - head >> logOfPerWord;
+    for (int i = 0; i < head; i++) {
+      set(index + i, values[i]);
+    }
+    int first = index + head >>> logOfPerWord;
+    switch (perWord) {
+      case 2 -> packTwos(values, head, first, whole);
+      case 4 -> packFours(values, head, first, whole);
+      default -> pack(values, head, first, whole);
+    }
+    for (int i = head + whole * perWord; i < count; i++) {
+      set(index + i, values[i]);
+    }
+  }
+
+  private void packTwos(long[] values, int from, int firstWord, int count) {
+    for (int word = 0; word < count; word++) {
+      int at = from + 2 * word;
+      words[firstWord + word] = values[at] - least | values[at + 1] - least << 32;
+    }
+  }
+
+  private void packFours(long[] values, int from, int firstWord, int count) {
+    for (int word = 0; word < count; word++) {
+      int at = from + 4 * word;
+      words[firstWord + word] =
+          values[at] - least
+              | values[at + 1] - least << 16
+              | values[at + 2] - least << 32
+              | values[at + 3] - least << 48;
+    }
+  }
+
+  private void pack(long[] values, int from, int firstWord, int count) {
+    long word = 0;
+    for (int i = 0, end = count << logOfPerWord; i < end; i++) {
+      int shift = i << logOfBits & 63;
+      word = word & (long) -shift >> 63 | values[from + i] - least << shift;
+      words[firstWord + (i >>> logOfPerWord)] = word;
+    }
+  }
+
   /** A shift takes its distance modulo 64, which is the place within the word. */
   long get(int index) {
     return least + (words[index >>> logOfPerWord] >>> (index << logOfBits) & mask);

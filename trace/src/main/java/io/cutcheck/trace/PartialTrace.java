@@ -301,20 +301,24 @@ final class PartialTrace implements LineSink {
   }
 
   int keyOf(JsonString text) {
-    int known = keys.texts.size();
-    return paidFor(keys.numberOf(text), known);
+    int known = keys.size();
+    int key = keys.numberOf(text);
+    if (key == known) {
+      payForKey(text.length);
+    }
+    return key;
   }
 
   int keyOf(long integer) {
-    int key = keys.cached(integer);
-    int known = keys.texts.size();
-    return key >= 0 ? key : paidFor(keys.numberOf(integer), known);
-  }
-
-  private int paidFor(int key, int keysBefore) {
-    if (key == keysBefore) {
-      memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * keys.texts.length(key));
+    int known = keys.size();
+    int key = keys.numberOf(integer);
+    if (key == known) {
+      payForKey(integer < 0 ? Long.toString(integer).length() : ByteWords.digitsOf(integer));
     }
     return key;
+  }
+
+  private void payForKey(int length) {
+    memory.spend(MemoryAccount.MAP_KEY + (long) MemoryAccount.TEXT_BYTE * length);
   }
 }

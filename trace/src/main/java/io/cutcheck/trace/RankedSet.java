@@ -25,15 +25,21 @@ final class RankedSet {
     members = dense ? null : new int[size];
   }
 
-  /** Adds members in ascending order, from the given rank on. */
+  /** Adds one or more members in ascending order, from the given rank on. */
   void add(int rank, int[] batch, int count) {
     if (words == null) {
       System.arraycopy(batch, 0, members, rank, count);
       return;
     }
+    // The word is kept in a register, and there is no branch on where the next one starts.
+    int place = batch[0] >>> 5;
+    long word = words[place] == 0 ? (long) rank << 32 : words[place];
     for (int i = 0; i < count; i++) {
-      long word = words[batch[i] >>> 5];
-      words[batch[i] >>> 5] = (word == 0 ? (long) (rank + i) << 32 : word) | 1L << (batch[i] & 31);
+      int next = batch[i] >>> 5;
+      long isNew = place - next >> 31;
+      word = word & ~isNew | (long) (rank + i) << 32 & isNew | 1L << (batch[i] & 31);
+      words[next] = word;
+      place = next;
     }
   }
 

@@ -2,10 +2,12 @@ package io.cutcheck.trace;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -176,6 +178,10 @@ final class RunFiles implements Closeable {
   /** Null if there is none. */
   Archive.Entry manifest() {
     return manifest;
+  }
+
+  Optional<BigDecimal> skew() throws IOException, RejectedRun {
+    return manifest == null ? Optional.empty() : Manifest.read(manifest, limits).skew();
   }
 
   List<String> warnings() {

@@ -1,7 +1,6 @@
 package io.cutcheck.trace;
 
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 
 /**
@@ -124,26 +123,8 @@ final class StringTable {
     return size++;
   }
 
-  int length(int number) {
-    return starts[number + 1] - starts[number];
-  }
-
   String get(int number) {
     return ByteWords.decode(texts, starts[number], starts[number + 1] - starts[number]);
-  }
-
-  /** The text's value, if it is the plain decimal text of a 64-bit integer. */
-  OptionalLong integer(int number) {
-    boolean negative = texts[starts[number]] == '-';
-    long value = 0;
-    for (int at = starts[number] + (negative ? 1 : 0); at < starts[number + 1]; at++) {
-      if (texts[at] < '0' || texts[at] > '9') {
-        return OptionalLong.empty();
-      }
-      value = value * 10 + texts[at] - '0';
-    }
-    value = negative ? -value : value;
-    return Long.toString(value).equals(get(number)) ? OptionalLong.of(value) : OptionalLong.empty();
   }
 
   long memoryBytes() {

@@ -21,8 +21,6 @@ import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 public final class TarOfRuns implements Closeable {
   public static final int MOST_RUNS = 20_000;
 
-  private static final int BLOCK = 512;
-
   private final FileChannel channel;
   private final Map<String, List<Archive.Entry>> runs = new LinkedHashMap<>();
   private final Set<String> foldersLikeLogs = new HashSet<>();
@@ -125,18 +123,14 @@ public final class TarOfRuns implements Closeable {
 
   /** The run's tar has at least so many. */
   public long bytes(String run) {
-    return bytes(Archive.of(runs.get(run), null).entries());
+    return TarWriter.bytes(Archive.of(runs.get(run), null).entries());
   }
 
   /** The same for a folder that is yet to be packed. */
   public static long bytes(RunSource folder) throws IOException, RejectedRun {
     try (Archive files = folder.open(Limits.DEFAULT)) {
-      return bytes(files.entries());
+      return TarWriter.bytes(files.entries());
     }
-  }
-
-  private static long bytes(List<Archive.Entry> files) {
-    return BLOCK * files.stream().mapToLong(file -> 1 + Math.ceilDiv(file.size(), BLOCK)).sum();
   }
 
   /** Leaves the stream open. */

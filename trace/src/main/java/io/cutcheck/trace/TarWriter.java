@@ -4,6 +4,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.List;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
@@ -11,7 +12,14 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 
 /** Packs an archive's files in order of path, with no times or owners. */
 final class TarWriter {
+  private static final int BLOCK = 512;
+
   private TarWriter() {}
+
+  /** These files take at least so many in a tar. */
+  static long bytes(Collection<Archive.Entry> files) {
+    return BLOCK * files.stream().mapToLong(file -> 1 + Math.ceilDiv(file.size(), BLOCK)).sum();
+  }
 
   static void write(Archive archive, Runnable progressHook, OutputStream out) throws IOException {
     List<Archive.Entry> entries = archive.packed(progressHook);

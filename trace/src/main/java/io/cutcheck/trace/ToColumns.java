@@ -4,9 +4,11 @@ import com.github.luben.zstd.Zstd;
 import io.cutcheck.trace.Archive.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Gives a run column logs in place of its JSON logs, and holds them in memory. Only a run whose
@@ -16,19 +18,19 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ToColumns {
   private static final int LEVEL = 1;
 
-  private final ColumnEncoder.Factory encoders;
+  private final Supplier<ColumnEncoder> encoders;
   private final boolean isForUpload;
   private final Map<String, Entry> converted = new ConcurrentHashMap<>();
   private volatile boolean keepsLines = true;
 
-  private ToColumns(ColumnEncoder.Factory encoders, boolean isForUpload) {
+  private ToColumns(Supplier<ColumnEncoder> encoders, boolean isForUpload) {
     this.encoders = encoders;
     this.isForUpload = isForUpload;
   }
 
   /** A log is compressed if its source was. */
   public static RunSource convert(
-      RunSource run, Limits limits, int threads, ColumnEncoder.Factory encoders)
+      RunSource run, Limits limits, int threads, Supplier<ColumnEncoder> encoders)
       throws IOException, RejectedRun {
     var conversion = new ToColumns(encoders, false);
     try (var files = RunFiles.open(run, limits)) {
@@ -39,10 +41,10 @@ public final class ToColumns {
 
   /**
    * A form of the run that is compressed, and gets the very same report, with its own files and
-   * lines. Empty unless it has one, and all its logs are plain JSON.
+   * lines. Empty unless all its logs are plain JSON, and that form exists and makes a smaller tar.
    */
   public static Optional<RunSource> forUpload(
-      RunSource run, Limits limits, int threads, ColumnEncoder.Factory encoders)
+      RunSource run, Limits limits, int threads, Supplier<ColumnEncoder> encoders)
       throws IOException {
     var conversion = new ToColumns(encoders, true);
     try (var files = RunFiles.open(run, limits)) {
@@ -50,16 +52,21 @@ public final class ToColumns {
         return Optional.empty();
       }
       conversion.transcribe(files, limits, threads);
+      List<Entry> json = files.logs().stream().map(RunFiles.Log::entry).toList();
+      boolean isSmaller = TarWriter.bytes(conversion.converted.values()) < TarWriter.bytes(json);
+      return isSmaller && conversion.keepsLines
+          ? Optional.of(run.replacing(conversion::replace))
+          : Optional.empty();
     } catch (RejectedRun _) {
       return Optional.empty(); // Its upload tells what is wrong.
     }
-    return Optional.of(run.replacing(conversion::replace)).filter(_ -> conversion.keepsLines);
   }
 
   private void transcribe(RunFiles files, Limits limits, int threads)
       throws IOException, RejectedRun {
     try {
-      new RunReader(files, limits, part -> new Transcriber(part, encoders, isForUpload, this::add))
+      new RunReader(
+              files, limits, part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
           .parse(threads);
     } catch (UncheckedIOException e) {
       throw e.getCause();

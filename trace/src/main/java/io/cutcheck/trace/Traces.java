@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,11 +44,7 @@ public final class Traces {
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits);
         var input = files.newInput()) {
-      Optional<BigDecimal> skew =
-          files.manifest() == null
-              ? Optional.empty()
-              : Manifest.read(files.manifest(), limits).skew();
-      return LogDigest.of(files.logs(), skew, input, limits);
+      return LogDigest.of(files.logs(), files.skew(), input, limits);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

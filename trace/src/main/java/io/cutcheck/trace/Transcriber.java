@@ -21,7 +21,7 @@ final class Transcriber implements LineSink {
   private static final int MOST_KEYS = 1 << 18;
 
   private final PartialTrace partial;
-  private final ColumnEncoder.Factory encoders;
+  private final ColumnEncoder encoder;
   private final boolean namesSources;
   private final BiConsumer<RunFiles.Log, Transcript> results;
   private final ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -34,7 +34,6 @@ final class Transcriber implements LineSink {
   private final LongArrayList earlyFields = new LongArrayList();
 
   private RunFiles.Log log;
-  private ColumnEncoder encoder;
 
   /** Changes whenever the encoder's numbers for texts lose their meaning. */
   private long epoch;
@@ -51,11 +50,11 @@ final class Transcriber implements LineSink {
    */
   Transcriber(
       PartialTrace partial,
-      ColumnEncoder.Factory encoders,
+      ColumnEncoder encoder,
       boolean namesSources,
       BiConsumer<RunFiles.Log, Transcript> results) {
     this.partial = partial;
-    this.encoders = encoders;
+    this.encoder = encoder;
     this.namesSources = namesSources;
     this.results = results;
     this.destinations = new int[partial.processes.size()];
@@ -65,7 +64,7 @@ final class Transcriber implements LineSink {
   public void startLog(RunFiles.Log json) {
     log = json;
     out.reset();
-    encoder = encoders.start(out, namesSources ? json.compression().ordinal() + 1 : 0);
+    encoder.start(out, namesSources ? json.compression().ordinal() + 1 : 0);
     forgetTexts();
     earlyFields.clear();
     blankLines = 0;
@@ -84,7 +83,7 @@ final class Transcriber implements LineSink {
   private void forgetTexts() {
     epoch++;
     Arrays.fill(destinations, NONE);
-    if (partial.keys.texts.size() > MOST_KEYS) {
+    if (partial.keys.size() > MOST_KEYS) {
       partial.keys = new KeyTable();
     }
   }
@@ -186,7 +185,10 @@ final class Transcriber implements LineSink {
   }
 
   private int keyOf(int key) {
-    partial.keys.texts.view(key, text);
+    if (partial.keys.isInteger(key)) {
+      return encoder.key(partial.keys.integer(key));
+    }
+    partial.keys.text(key, text);
     return encoder.key(text.bytes, text.from, text.from + text.length);
   }
 

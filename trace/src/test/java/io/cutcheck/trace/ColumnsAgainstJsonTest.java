@@ -63,7 +63,7 @@ class ColumnsAgainstJsonTest {
     int read = 0;
     for (int seed = 0; seed < 4 * ROUNDS; seed++) {
       var random = new Random(seed);
-      Map<String, byte[]> run = asColumns(runOf(random, 20), random, 0);
+      Map<String, byte[]> run = asColumns(runOf(random, 20), random, false);
       byte[] log = run.get(List.copyOf(run.keySet()).get(random.nextInt(run.size())));
       for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
         int at = random.nextInt(9, log.length);
@@ -151,7 +151,7 @@ class ColumnsAgainstJsonTest {
         };
     try {
       RunSource plain =
-          ToJson.convert(RunSource.ofFiles("run", asColumns(run, random, 0)), Limits.DEFAULT);
+          ToJson.convert(RunSource.ofFiles("run", asColumns(run, random, false)), Limits.DEFAULT);
       try (var files = RunFiles.open(plain, Limits.DEFAULT)) {
         for (RunFiles.Log log : files.logs()) {
           String text = new String(log.entry().content().open().readAllBytes(), ISO_8859_1);
@@ -206,7 +206,7 @@ class ColumnsAgainstJsonTest {
   private static List<Problem> assertSame(Map<String, byte[]> json, Random random) {
     try {
       List<?> expected = TraceFacts.whenReadIn(RunSource.ofFiles("run", json), 1);
-      Map<String, byte[]> columns = asColumns(json, random, 1);
+      Map<String, byte[]> columns = asColumns(json, random, true);
       boolean isWhole = columns.keySet().stream().allMatch(LogName::isColumnLog);
       if (random.nextInt(4) == 0) {
         String file = json.keySet().iterator().next();
@@ -243,7 +243,8 @@ class ColumnsAgainstJsonTest {
   }
 
   /** Converts each log by itself, so that faults between logs stay. */
-  static Map<String, byte[]> asColumns(Map<String, byte[]> json, Random random, int source) {
+  static Map<String, byte[]> asColumns(
+      Map<String, byte[]> json, Random random, boolean namesSources) {
     double oddness = List.of(0.0, 0.0, 0.01, 0.3).get(random.nextInt(4));
     var processes = StringTable.of(List.of("A", "n1", "n10", "replica-7@eu.west:1", "ghost"));
     var columns = new TreeMap<String, byte[]>();
@@ -255,8 +256,8 @@ class ColumnsAgainstJsonTest {
           var sink =
               new Transcriber(
                   part,
-                  (out, _) -> new OddEncoder(random, oddness, out, source),
-                  true,
+                  new OddEncoder(random, oddness),
+                  namesSources,
                   (_, transcript) -> converted.add(transcript.columns()));
           var log = RunFiles.Log.of(Archive.Entry.of(file, text));
           try (var input = new LogInput(() -> {}, Limits.DEFAULT)) {

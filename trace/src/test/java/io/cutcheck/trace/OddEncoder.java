@@ -38,23 +38,29 @@ final class OddEncoder implements ColumnEncoder {
   private final Random random;
   private final double oddness;
   private final int blockEvents;
-  private final OutputStream out;
+
   private final CRC32 checksum = new CRC32();
   private final List<String> texts = new ArrayList<>();
   private final Map<Key, List<Entry>> columns = new LinkedHashMap<>();
   private final List<String> strings = new ArrayList<>();
   private final Map<String, Integer> indexes = new HashMap<>();
+  private OutputStream out;
   private ByteArrayOutputStream body;
   private int flags;
   private long before;
   private int events;
   private int messages;
 
-  OddEncoder(Random random, double oddness, OutputStream out, int source) {
+  OddEncoder(Random random, double oddness) {
     this.random = random;
     this.oddness = oddness;
     this.blockEvents = List.of(1, 3, 50, 100_000).get(random.nextInt(4));
-    this.out = out;
+  }
+
+  /** Only once. */
+  @Override
+  public void start(OutputStream log, int source) {
+    out = log;
     byte[] header = {(byte) 0x89, 'C', 'U', 'T', '\r', '\n', 0, 1, (byte) source};
     checksum.update(header);
     emit(header);
@@ -88,6 +94,11 @@ final class OddEncoder implements ColumnEncoder {
   @Override
   public int key(byte[] bytes, int from, int to) {
     return text(bytes, from, to);
+  }
+
+  @Override
+  public int key(long integer) {
+    return text(Long.toString(integer));
   }
 
   @Override

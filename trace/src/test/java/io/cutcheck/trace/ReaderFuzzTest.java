@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Replays the inputs in {@code ReaderFuzzTestInputs}. To search for new ones: {@code JAZZER_FUZZ=1
@@ -26,9 +27,22 @@ class ReaderFuzzTest {
     ReferenceReader.assertAgrees(logs);
   }
 
+  /** The input is the body of a block, or several with "|||" between them. */
+  @FuzzTest(maxDuration = "5m")
+  void blocks(byte[] input) throws IOException {
+    var bodies =
+        Stream.of(new String(input, ISO_8859_1).split("\\|\\|\\|"))
+            .map(body -> body.getBytes(ISO_8859_1));
+    byte[] log = ColumnLogTest.logOf(bodies.toArray(byte[][]::new));
+    ColumnsAgainstJsonTest.agreesWithItsJson(Map.of("b.cut", log));
+  }
+
   @FuzzTest(maxDuration = "5m")
   void files(byte[] input) throws IOException {
-    for (String name : new String[] {"a.jsonl.zst", "a.jsonl.gz", Manifest.FILE}) {
+    for (String name :
+        new String[] {
+          "a.jsonl.zst", "a.jsonl.gz", "a.cut", "a.cut.zst", "a.cut.tape", Manifest.FILE
+        }) {
       readOrReject(RunSource.ofFiles("run", Map.of(name, input, "b.jsonl", new byte[0])));
     }
   }
