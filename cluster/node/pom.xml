@@ -40,6 +40,10 @@
     </dependency>
     <dependency>
       <groupId>io.cutcheck</groupId>
+      <artifactId>cutcheck-convert</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.cutcheck</groupId>
       <artifactId>cutcheck-view</artifactId>
     </dependency>
     <dependency>

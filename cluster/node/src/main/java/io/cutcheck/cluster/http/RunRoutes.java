@@ -17,9 +17,17 @@ import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.queue.QueueRelay;
 import io.cutcheck.cluster.queue.QueueView;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.convert.Conversions;
+import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.TarCompression;
+import io.cutcheck.trace.Traces;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Optional;
 
 /** {@code /v1/runs}: listing, describing, fetching, pinning and deleting stored runs. */
 public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store, QueueRelay queue) {
@@ -29,6 +37,13 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store, 
   /** In one listing. Sixteen are made at once, and each holds them about four times. */
   private static final long MOST_TAG_BYTES =
       Math.max(2 << 20, Runtime.getRuntime().maxMemory() / 256);
+
+  /**
+   * Column logs that would come to more JSON than this, and than a run may have, stay as they are.
+   */
+  private static final long MOST_TEXT_A_BYTE = 200;
+
+  private static final long MOST_BYTES_A_BLOCK = 128 << 20;
 
   public void addTo(Routes routes) {
     routes.listing("/v1/runs", this::list);
@@ -124,9 +139,21 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store, 
   private void logs(HttpCall call) throws IOException {
     FileSlice logs = lookup.run(call).logs();
     Blob tar = logs.blob();
+    boolean asStored = call.flag("stored");
     store.readOnce(
         logs,
         file -> {
+          Optional<RunSource> json = asStored ? Optional.empty() : beforeSubmit(file, tar);
+          if (json.isPresent()) {
+            call.stream(
+                TAR,
+                -1,
+                out -> {
+                  writeTar(json.get(), out);
+                  Sha256.copyChecked(file, tar, OutputStream.nullOutputStream());
+                });
+            return null;
+          }
           // Each compressed frame has a checksum of its own, which is checked before it is sent.
           if (!TarCompression.decompress(
               file, (size, in) -> call.stream(TAR, size, in::transferTo))) {
@@ -134,5 +161,19 @@ public record RunRoutes(Catalog catalog, ResourceLookup lookup, RunStore store, 
           }
           return null;
         });
+  }
+
+  private static Optional<RunSource> beforeSubmit(Path file, Blob tar) throws IOException {
+    Limits limits =
+        Limits.forHeap(MOST_TEXT_A_BYTE * tar.bytes()).withMemoryBytes(MOST_BYTES_A_BLOCK);
+    return Conversions.beforeUpload(RunSource.of(file).asAccepted(), limits);
+  }
+
+  private static void writeTar(RunSource run, OutputStream out) throws IOException {
+    try {
+      Traces.writeTar(run, out);
+    } catch (RejectedRun e) {
+      throw new IOException("the stored logs changed while they were read", e);
+    }
   }
 }
