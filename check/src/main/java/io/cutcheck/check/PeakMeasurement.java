@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.Enclosure;
 import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.BoundWitness;
@@ -131,14 +132,16 @@ final class PeakMeasurement implements PeakSearch.Engine {
   /** The windows have their turn, and then the search, if it has had none. */
   private Optional<Decision.Incomplete> narrow(PeakSearch search, Decision.Incomplete open) {
     windowsToCome = false;
-    if (!isNearEnough(search) && open.suggestedBudget() > 0) {
-      detector
-          .enclose(fit.query(), question.tolerance(), question.skew(), budget)
-          .ifPresent(search::narrow);
+    Optional<Enclosure> found =
+        isNearEnough(search) || search.best().isEmpty()
+            ? Optional.empty()
+            : detector.enclose(
+                fit.query(), question.tolerance(), question.skew(), budget, options.workers());
+    found.ifPresent(search::narrow);
+    if (!open.equals(Ascent.UNSEARCHED) || isNearEnough(search)) {
+      return Optional.of(open);
     }
-    return open.equals(Ascent.UNSEARCHED) && !isNearEnough(search)
-        ? climb(search)
-        : Optional.of(open);
+    return climb(search).map(left -> found.map(it -> it.open(largerBudget)).orElse(left));
   }
 
   /** The plan of the climb's last question: the proof of the peak, or the one left open. */
@@ -158,7 +161,6 @@ final class PeakMeasurement implements PeakSearch.Engine {
   Verdict verdict() {
     PeakSearch search = new PeakSearch(this, question.query().modality());
     Optional<Decision.Incomplete> open = climb(search);
-    Optional<PeakSearch.Limit> climbed = search.limit();
     open = open.flatMap(it -> narrow(search, it));
     Optional<End> limit = search.limit().map(this::neverPassed);
     Optional<End> proved = limit.filter(it -> !Certification.isPartial(it.claim));
@@ -173,10 +175,10 @@ final class PeakMeasurement implements PeakSearch.Engine {
     if (isMeasured && reached.isPresent()) {
       return measured(reached.get(), limit.orElseThrow());
     }
-    if (proved.isEmpty()
-        && climbed.isPresent()
-        && climbed.get().value() != limit.orElseThrow().value) {
-      proved = climbed.map(this::neverPassed).filter(it -> !Certification.isPartial(it.claim));
+    for (PeakSearch.Limit looser : search.looserLimits()) {
+      if (proved.isEmpty()) {
+        proved = Optional.of(neverPassed(looser)).filter(it -> !Certification.isPartial(it.claim));
+      }
     }
     return incomplete(
         open.filter(_ -> !isMeasured)

@@ -4,6 +4,8 @@ import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Enclosure;
 import io.cutcheck.query.Modality;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -42,6 +44,7 @@ final class PeakSearch {
   private final boolean highest;
   private Reached best;
   private Limit limit;
+  private final List<Limit> looser = new ArrayList<>();
 
   PeakSearch(Engine engine, Modality modality) {
     this.engine = engine;
@@ -89,8 +92,11 @@ final class PeakSearch {
 
   /** Takes whichever ends are better than the climb's. */
   void narrow(Enclosure found) {
-    if (limit == null || rank(found.limit()) < rank(limit.value())) {
-      limit = new Limit(found.limit(), found.refutation());
+    for (Enclosure.Bound bound : found.limits().reversed()) {
+      if (limit == null || rank(bound.value()) < rank(limit.value())) {
+        limit().ifPresent(looser::addFirst);
+        limit = new Limit(bound.value(), bound.refutation());
+      }
     }
     boolean isBetter = best == null || rank(found.reached()) > rank(best.value());
     reach(isBetter ? new Reached(found.reached(), found.witness()) : best, Long.MIN_VALUE);
@@ -119,6 +125,11 @@ final class PeakSearch {
   /** Empty until the value at the empty cut is known. */
   Optional<Reached> best() {
     return Optional.ofNullable(best);
+  }
+
+  /** The limits that the windows have replaced, the tightest first. */
+  List<Limit> looserLimits() {
+    return looser;
   }
 
   Optional<Limit> limit() {

@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import static io.cutcheck.testkit.GossipRuns.LAGGING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,15 +14,13 @@ import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.GossipRuns;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,32 +32,7 @@ class OpenPeaksTest {
   private static final CheckOptions WITH_PROOFS = CheckOptions.DEFAULT.withProofs(true);
   private static final String RESIDUE =
       "(5000 + sum(p.x for p in procs) * sum(p.y for p in procs) % 10007)";
-  private static final String LAGGING =
-      "count(any(q.x > p.x + 900 and q.y < p.y for q in procs) for p in procs)";
-  private static final Trace SHORT = gossip(6, 60);
-
-  /** Each event sets two variables, takes its mail, and writes to somebody. */
-  private static Trace gossip(int processes, int events) {
-    var random = new Random(1);
-    Map<String, String> logs = new TreeMap<>();
-    Map<Integer, String> mail = new TreeMap<>();
-    for (int event = 0; event < events; event++) {
-      int process = event % processes;
-      int to = (process + 1 + random.nextInt(processes - 1)) % processes;
-      String line =
-          "{\"recv\":[%s],\"set\":{\"x\":%s,\"y\":%s},\"send\":[{\"id\":\"m%s\",\"to\":\"n%s\"}]}\n"
-              .formatted(
-                  mail.getOrDefault(process, ""),
-                  random.nextInt(1000),
-                  random.nextInt(1000),
-                  event,
-                  to);
-      mail.remove(process);
-      mail.merge(to, "\"m" + event + "\"", (some, more) -> some + "," + more);
-      logs.merge("n" + process + ".jsonl", line, String::concat);
-    }
-    return new RandomRun("gossip", logs).trace();
-  }
+  private static final Trace SHORT = GossipRuns.of(6, 60).trace();
 
   private static Question question(String query, String more) throws SuiteError {
     return Suite.parse("[q]\nquery = '" + query + "'\n" + more).questions().getFirst();
@@ -158,7 +132,7 @@ class OpenPeaksTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 3_000_000, 30_000_000})
   void theWindowsAndTheirCheckKeepToTheBudget(long budget) throws Exception {
-    Trace trace = gossip(24, 10_000);
+    Trace trace = GossipRuns.of(24, 10_000).trace();
     var checker = new Checker(trace);
     for (String query : List.of("highest " + RESIDUE, "possibly " + RESIDUE + " * 2 == 10001")) {
       Map<String, Long> free =
@@ -175,7 +149,7 @@ class OpenPeaksTest {
 
   @Test
   void onALongRunTheWindowsDecideWhatTheSearchLeavesOpen() throws Exception {
-    Trace trace = gossip(24, 10_000);
+    Trace trace = GossipRuns.of(24, 10_000).trace();
     Verdict peak = check(trace, question("highest " + LAGGING, ""));
     assertThat(peak.outcome().method()).isEqualTo("windows");
     assertThat(Certification.in(peak)).hasValue("confirmed in full");

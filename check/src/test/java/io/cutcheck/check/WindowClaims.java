@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.detect.Enclosure;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.window.WindowSizes;
 import io.cutcheck.detect.window.WindowSolver;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Fit;
@@ -109,10 +111,11 @@ final class WindowClaims {
     boolean isCutShort = random.nextInt(4) == 0;
     Enclosure found =
         enclose(trace, fit.query(), skew, isCutShort ? random.nextInt(30_000) : STEPS);
+    Enclosure.Bound limit = found.limits().getFirst();
     if (isCutShort) {
-      assertThat(sign * peak).as(what).isBetween(sign * found.reached(), sign * found.limit());
+      assertThat(sign * peak).as(what).isBetween(sign * found.reached(), sign * limit.value());
     } else {
-      assertThat(List.of(found.reached(), found.limit())).as(what).containsOnly(peak);
+      assertThat(List.of(found.reached(), limit.value())).as(what).containsOnly(peak);
     }
     int[] cut = Arrays.copyOf(found.cut(), trace.processNames().size());
     if (isPeak || found.reached() == 1) {
@@ -120,7 +123,7 @@ final class WindowClaims {
           .as(what)
           .isTrue();
     }
-    for (Derivation step : List.of(found.derivation(), anyTiling(trace))) {
+    for (Derivation step : List.of(limit.derivation(), anyTiling(trace))) {
       if (isPeak) {
         claim(run, trace, question.withQuery(query.passing(peak)), step, true);
         claim(run, trace, question.withQuery(query.passing(peak - sign)), step, false);
@@ -134,8 +137,13 @@ final class WindowClaims {
     boolean hasTicks = skew.isBounded() && plain.timestamps().any();
     Trace trace = hasTicks ? plain.withSkew(skew.bound().orElseThrow()) : plain;
     EventOrder order = hasTicks ? EventOrder.of(plain).withTicks(trace) : EventOrder.of(plain);
-    return new WindowSolver(
-            order, new Binder(trace), random.nextBoolean() ? 1 : WindowSolver.FEW_EVENTS)
+    var sizes =
+        new WindowSizes(
+            random.nextBoolean() ? 1 : WindowSizes.USUAL.fewEvents(),
+            steps == STEPS ? WindowSizes.USUAL.firstEffort() : 100,
+            random.nextBoolean() ? random.nextInt(12) : Integer.MAX_VALUE,
+            random.nextInt(3) * 5);
+    return new WindowSolver(order, new Binder(trace), sizes, Workers.inline())
         .enclose(query, Tolerance.NONE, Meter.unlimited(), Meter.of(steps, SafePoint.ON_INTERRUPT))
         .orElseThrow();
   }
@@ -144,7 +152,8 @@ final class WindowClaims {
   private Derivation anyTiling(Trace trace) {
     int events = trace.events().count();
     int[] splits = events == 0 ? new int[0] : random.ints(random.nextInt(3), 0, events).toArray();
-    return new Derivation.SolvedWindows(splits, random.nextInt(4) == 0 ? events / 2 : 1000);
+    return new Derivation.SolvedWindows(
+        splits, random.nextInt(4) == 0 ? events / 2 : 1000, random.nextBoolean() ? 0 : 1000);
   }
 
   private void claim(

@@ -22,6 +22,7 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.PartSearch;
 import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.window.WindowSizes;
 import io.cutcheck.detect.window.WindowSolver;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
@@ -92,7 +93,7 @@ public final class Detector {
     if (!query.hasTabularForm()) {
       Plan plan = planner.plan(query, budget.planning());
       return query.modality() == Modality.POSSIBLY && suitsWindows(plan, budget)
-          ? byWindowsAndSearch(query, (Conclusion.Open) plan.conclusion(), budget, workers)
+          ? byWindowsAndSearch(query, plan, budget, workers)
           : decisionOf(plan, query, budget, workers);
     }
     try (var parts = new PartSearch(workers)) {
@@ -133,7 +134,7 @@ public final class Detector {
     }
     Plan plan = planner.plan(query, true, budget.planning());
     if (windowsToCome && suitsWindows(plan, budget)) {
-      if (isWide((Conclusion.Open) plan.conclusion())) {
+      if (!(plan.conclusion() instanceof Conclusion.Open open) || isWide(open)) {
         return Ascent.LEFT_TO_WINDOWS;
       }
       budget.setAsideForWindows();
@@ -167,7 +168,8 @@ public final class Detector {
   }
 
   private static boolean suitsWindows(Plan plan, Budget budget) {
-    return plan.conclusion() instanceof Conclusion.Open
+    return (plan.conclusion() instanceof Conclusion.Open
+            || plan.conclusion() instanceof Conclusion.TooLarge)
         && !budget.stoppedPlanning()
         && budget.forWindows() > 0;
   }
@@ -177,44 +179,56 @@ public final class Detector {
         > EngineLimits.PROCESSES_FOR_SEARCH_FIRST;
   }
 
-  private Decision byWindowsAndSearch(
-      Query query, Conclusion.Open open, Budget budget, Workers workers) {
+  private Decision byWindowsAndSearch(Query query, Plan plan, Budget budget, Workers workers) {
     long larger = budget.larger();
-    Decision decision;
-    if (isWide(open)) {
-      decision = searchPossibly(open, budget, workers, () -> byWindows(query, budget));
-    } else {
-      budget.setAsideForWindows();
-      Decision searched = searchPossibly(open, budget, workers, Optional::empty);
-      decision =
-          searched instanceof Decision.Incomplete
-              ? byWindows(query, budget).orElse(searched)
-              : searched;
+    Supplier<Decision> windows = () -> byWindows(query, larger, budget, workers);
+    if (!(plan.conclusion() instanceof Conclusion.Open open)) {
+      return either(windows.get(), () -> decisionOf(plan, query, budget, workers));
+    } else if (isWide(open)) {
+      return Search.walk(open.order(), open.formula(), budget)
+          .orElseGet(
+              () -> either(windows.get(), () -> searchPossibly(open, false, budget, workers)));
     }
-    return decision instanceof Decision.Incomplete it
-        ? new Decision.Incomplete(
-            it.method(), it.coverage(), Math.max(larger, it.suggestedBudget()))
-        : decision;
+    budget.setAsideForWindows();
+    return either(searchPossibly(open, true, budget, workers), windows);
   }
 
-  private Optional<Decision> byWindows(Query query, Budget budget) {
-    return Optional.of(query)
-        .filter(_ -> budget.forWindows() > 0)
-        .flatMap(it -> enclose(it, Tolerance.NONE, budget))
-        .filter(it -> it.reached() == it.limit())
-        .map(it -> it.reached() == 1 ? it.witness() : it.refutation());
+  /** If both leave it open, the first says how far it got, unless it could not even begin. */
+  private static Decision either(Decision first, Supplier<Decision> second) {
+    if (!(first instanceof Decision.Incomplete one)) {
+      return first;
+    }
+    Decision next = second.get();
+    return next instanceof Decision.Incomplete other && one.suggestedBudget() > 0
+        ? new Decision.Incomplete(
+            one.method(), one.coverage(), Math.max(one.suggestedBudget(), other.suggestedBudget()))
+        : next;
+  }
+
+  private Decision byWindows(Query query, long larger, Budget budget, Workers workers) {
+    Enclosure found =
+        budget.forWindows() == 0
+            ? null
+            : enclose(query, Tolerance.NONE, budget, workers).orElse(null);
+    if (found == null) {
+      return new Decision.Incomplete("windows", "nothing", 0);
+    } else if (found.reached() == 1) {
+      return found.witness();
+    }
+    return found.isExact() ? found.limits().getFirst().refutation() : found.open(larger);
   }
 
   /** For a {@code possibly} or a peak that the rules have left open. */
-  Optional<Enclosure> enclose(Query query, Tolerance tolerance, Budget budget) {
+  Optional<Enclosure> enclose(Query query, Tolerance tolerance, Budget budget, Workers workers) {
     if (query.hasTabularForm()) {
       return Optional.empty();
     }
     Meter solving = budget.planning().forOtherThread(budget.forWindows());
     Optional<Enclosure> found =
-        new WindowSolver(order, new Binder(trace, indexes), WindowSolver.FEW_EVENTS)
+        new WindowSolver(order, new Binder(trace, indexes), WindowSizes.USUAL, workers)
             .enclose(query, tolerance, budget.forWritingOut(), solving);
-    budget.chargeWindows(solving.used());
+    budget.chargeWindows(
+        solving.used(), query.modality().isPeak() || found.filter(Enclosure::isExact).isPresent());
     return found;
   }
 
@@ -252,15 +266,14 @@ public final class Detector {
       Modality modality, Conclusion.Open open, Budget budget, Workers workers) {
     return modality == Modality.DEFINITELY
         ? Search.definitely(open.order(), open.formula(), budget, workers)
-        : searchPossibly(open, budget, workers, Optional::empty);
+        : searchPossibly(open, true, budget, workers);
   }
 
   private static Decision searchPossibly(
-      Conclusion.Open open, Budget budget, Workers workers, Supplier<Optional<Decision>> other) {
-    Decision decision = Search.possibly(open.order(), open.formula(), budget, workers, other);
+      Conclusion.Open open, boolean walks, Budget budget, Workers workers) {
+    Decision decision = Search.possibly(open.order(), open.formula(), walks, budget, workers);
     return decision
-                instanceof Decision.NeverHeld(String method, String coverage, Derivation searched)
-            && searched instanceof Derivation.Searched
+            instanceof Decision.NeverHeld(String method, String coverage, Derivation searched)
         ? new Decision.NeverHeld(method, coverage, open.completion().apply(searched))
         : decision;
   }

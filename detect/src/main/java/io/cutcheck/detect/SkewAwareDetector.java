@@ -56,14 +56,14 @@ public final class SkewAwareDetector {
 
   /** For a peak that the climb has left open. Empty if the windows can't take it. */
   public Optional<Enclosure> enclose(
-      Query peak, Tolerance tolerance, ClockSkew skew, Budget budget) {
+      Query peak, Tolerance tolerance, ClockSkew skew, Budget budget, Workers workers) {
     int processes = trace.processNames().size();
     return (ordersEvents(skew) ? under(skew) : unbounded)
-        .enclose(peak, tolerance, budget)
+        .enclose(peak, tolerance, budget, workers)
         .map(
             it ->
                 new Enclosure(
-                    Arrays.copyOf(it.cut(), processes), it.reached(), it.limit(), it.derivation()));
+                    Arrays.copyOf(it.cut(), processes), it.reached(), it.limits(), it.share()));
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */

@@ -16,6 +16,7 @@ import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.query.Suite;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.GossipRuns;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
@@ -173,6 +174,28 @@ class SpreadSearchTest {
     fault.heal(cluster.node(owner));
     haystack.assertSameAsLocal(run);
     assertThat(client.get("/v1/cluster").path("alarms")).isEmpty();
+  }
+
+  @Test
+  void theWindowsOfAPeakAreSpreadAndOutliveTheirOwner() throws Exception {
+    Path logs = GossipRuns.of(40, 40_000).writeTo(folder.resolve("gossip"));
+    Case peak = Case.of(logs, "peak", "highest " + GossipRuns.LAGGING, AMPLE);
+    assertThat(peak.verdict().path("method").asText()).isEqualTo("windows");
+    String saved = "gossip,peak@v1 has saved a search at (\\d+) steps";
+    peak.start("gossip");
+    Eventually.holds("helpers", () -> progress("gossip", peak).matches(".* on [2-4] nodes.*"));
+    Eventually.holds("a checkpoint", () -> !numbersInLogs(saved).isEmpty());
+    int owner = 0;
+    while (numbers(cluster.node(owner), saved).isEmpty()) {
+      owner++;
+    }
+    Fault.KILL.strike(cluster.node(owner));
+    long lastSaved = numbers(cluster.node(owner), saved).getLast();
+    peak.assertSameAsLocal("gossip");
+    assertThat(numbersInLogs("gossip,peak@v1 resumes a search at (\\d+) steps"))
+        .isNotEmpty()
+        .allSatisfy(steps -> assertThat(steps).isGreaterThanOrEqualTo(lastSaved));
+    Fault.KILL.heal(cluster.node(owner));
   }
 
   @Test

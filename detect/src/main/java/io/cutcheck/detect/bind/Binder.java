@@ -4,6 +4,7 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Trace;
 import java.util.IdentityHashMap;
@@ -15,14 +16,25 @@ public final class Binder {
 
   private final RunIndexes indexes;
   private final Trace trace;
+  private final CutBox box;
 
   public Binder(Trace trace) {
     this(trace, new RunIndexes(trace));
   }
 
   public Binder(Trace trace, RunIndexes indexes) {
+    this(trace, indexes, CutBox.whole(trace.events()));
+  }
+
+  private Binder(Trace trace, RunIndexes indexes, CutBox box) {
     this.trace = trace;
     this.indexes = indexes;
+    this.box = box;
+  }
+
+  /** Its formulas are right only at the cuts of the box, and are often far smaller. */
+  public Binder within(CutBox cuts) {
+    return new Binder(trace, indexes, cuts);
   }
 
   public Formula bind(Expr predicate, FormulaFactory formulas) {
@@ -43,7 +55,8 @@ public final class Binder {
 
   private ExpressionTranslator translatorOf(Expr nested, FormulaFactory formulas, AddendSink sink) {
     formulas.memory().keep(WORDS_PER_EXPRESSION * sizeAsTree(nested, new IdentityHashMap<>()));
-    return new ExpressionTranslator(new RunValues(trace, indexes, formulas), trace, formulas, sink);
+    return new ExpressionTranslator(
+        new RunValues(trace, indexes, box, formulas), trace, formulas, sink);
   }
 
   /** Nesting the clauses of a maximum repeats its filters, and each copy is translated anew. */

@@ -67,7 +67,7 @@ final class KeyLoop extends AggregateLoop {
     this.presence =
         source == null || needsOwnEntry(aggregate)
             ? null
-            : new MapReads(translator.values.finderOf(map), true, formulas);
+            : new MapReads(translator.values.finderOf(map), true, translator.values.box, formulas);
     RequiredEquality lookup =
         RequiredEquality.forLookup(
                 aggregate, side -> OuterReads.keyBehind(side).equals(Optional.of(slot.name)))

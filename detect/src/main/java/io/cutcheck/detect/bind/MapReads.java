@@ -5,6 +5,7 @@ import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
 import io.cutcheck.detect.join.column.EntryIndex;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.query.Relation;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -25,6 +26,7 @@ final class MapReads {
 
   private final MapVariable map;
   private final boolean presence;
+  private final CutBox box;
   private final EntryFinder finder;
   private final EntryIndex index;
   private final int[] origins;
@@ -39,7 +41,8 @@ final class MapReads {
   private BoundState lastState;
   private Term lastRead;
 
-  MapReads(EntryFinder finder, boolean presence, FormulaFactory formulas) {
+  MapReads(EntryFinder finder, boolean presence, CutBox box, FormulaFactory formulas) {
+    this.box = box;
     this.finder = finder;
     this.map = finder.map;
     this.presence = presence;
@@ -113,9 +116,28 @@ final class MapReads {
   }
 
   private Term ofChanges(BoundState state, int fromSlot, int toSlot) {
-    builder.start(state.process(), toSlot - fromSlot);
-    addChanges(state, fromSlot, toSlot, Integer.MAX_VALUE);
+    int low = box.low()[state.process()];
+    int next = low == 0 ? fromSlot : firstAfter(state.at(low), state, fromSlot, toSlot);
+    builder.start(state.process(), toSlot - next);
+    if (next > fromSlot) {
+      builder.set(0, after(next - 1));
+    }
+    addChanges(state, next, toSlot, Integer.MAX_VALUE);
     return built();
+  }
+
+  /** The first of these slots whose change is in a later state. */
+  private int firstAfter(int number, BoundState holder, int fromSlot, int toSlot) {
+    int low = fromSlot;
+    for (int high = toSlot; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (stateOf(middle, holder) <= number) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private Term following(BoundState state, StepFunction key, boolean text) {
@@ -124,7 +146,7 @@ final class MapReads {
     builder.start(key.process(), key.size() + map.first(process + 1) - map.first(process));
     for (int step = 0; step < key.size(); step++) {
       int number = keyOf(key.value(step), text);
-      int first = state.at(key.start(step));
+      int first = state.at(Math.max(key.start(step), box.low()[key.process()]));
       builder.set(key.start(step), valueAt(number, process, first));
       if (number >= 0 && !state.fixed()) {
         addChanges(
@@ -154,7 +176,7 @@ final class MapReads {
 
   /** Adds the changes in these slots that show while the process has done fewer than end events. */
   private void addChanges(BoundState state, int fromSlot, int toSlot, int end) {
-    int limit = Math.min(end - 1, origins[state.process() + 1] - origins[state.process()] - 1);
+    int limit = Math.min(end - 1, box.high()[state.process()]);
     for (int slot = fromSlot; slot < toSlot; slot++) {
       int shows = state.reaching(stateOf(slot, state));
       if (shows > limit) {

@@ -2,10 +2,12 @@ package io.cutcheck.detect.bind;
 
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.BitmapIndex;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Messages;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -94,17 +96,45 @@ final class MessageMembers {
         literals.add(new Literal(demand.attribute, wanted(demand).orElseThrow()));
         read.remove(demand.attribute);
       }
-      boolean received =
-          ((Expr.Domain.MessageSet) slot.domain).stage() == Expr.MessageStage.RECEIVED;
+      Expr.MessageStage stage = ((Expr.Domain.MessageSet) slot.domain).stage();
+      boolean received = stage == Expr.MessageStage.RECEIVED;
+      boolean isWhole = translator.values.box.isWhole();
       groups =
           translator.groupings.of(
-              List.of(read, literals, received), () -> groupBy(read, literals, received));
+              List.of(read, literals, isWhole ? received : stage),
+              () ->
+                  groupBy(
+                      isWhole ? carriersOfOne(literals) : inBox(stage), read, literals, received));
     }
     return groups.get();
   }
 
-  private Grouping groupBy(List<MessageAttribute> read, List<Literal> literals, boolean received) {
-    int[] messages = carriersOfOne(literals);
+  /** Those that are sent at some cut of the box, and for "in flight" are not received at all. */
+  private int[] inBox(Expr.MessageStage stage) {
+    CutBox box = translator.values.box;
+    Events events = box.events();
+    Messages all = translator.trace.messages();
+    IntArrayList found = new IntArrayList();
+    for (int process = 0; process < events.processCount(); process++) {
+      int first = all.firstSent(events.first(process));
+      int end = all.firstSent(events.first(process) + box.high()[process]);
+      translator.formulas.meter().charge(end - first);
+      for (int message = first; message < end; message++) {
+        int receive = all.receiveEvent(message);
+        int to = all.destination(message);
+        if (stage != Expr.MessageStage.IN_FLIGHT
+            || receive == Messages.LOST
+            || receive - events.first(to) >= box.low()[to]) {
+          found.add(message);
+        }
+      }
+    }
+    return found.toIntArray();
+  }
+
+  private Grouping groupBy(
+      int[] candidates, List<MessageAttribute> read, List<Literal> literals, boolean received) {
+    int[] messages = candidates;
     for (Literal literal : literals) {
       messages = select(messages, literal);
     }

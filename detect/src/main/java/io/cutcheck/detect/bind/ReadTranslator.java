@@ -123,7 +123,9 @@ final class ReadTranslator {
     MapReads reads =
         maps.computeIfAbsent(
             List.of(map.map(), presence),
-            _ -> new MapReads(values.finderOf(trace.maps().get(map.map())), presence, formulas));
+            _ ->
+                new MapReads(
+                    values.finderOf(trace.maps().get(map.map())), presence, values.box, formulas));
     Supplier<BoundState> state = resolve(map.state());
     Supplier<Term> value = translator.term(key);
     boolean text = translator.isText(key);

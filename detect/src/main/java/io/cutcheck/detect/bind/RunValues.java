@@ -3,6 +3,7 @@ package io.cutcheck.detect.bind;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.query.Expr;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Strings;
@@ -16,6 +17,10 @@ import java.util.Map;
 /** A run's variables, strings and names as terms, for one query. */
 final class RunValues {
   final RunIndexes indexes;
+
+  /** Reads of the state at the cut need only be right in here. */
+  final CutBox box;
+
   private final Trace trace;
   private final FormulaFactory formulas;
   private final Map<Object, StateColumn> columns = new HashMap<>();
@@ -25,7 +30,8 @@ final class RunValues {
   private final Term.Constant[] names;
   private final Long2IntMap processOfName = new Long2IntOpenHashMap();
 
-  RunValues(Trace trace, RunIndexes indexes, FormulaFactory formulas) {
+  RunValues(Trace trace, RunIndexes indexes, CutBox box, FormulaFactory formulas) {
+    this.box = box;
     this.indexes = indexes;
     this.trace = trace;
     this.formulas = formulas;
@@ -72,8 +78,7 @@ final class RunValues {
   }
 
   StateColumn variable(Variable variable) {
-    return columns.computeIfAbsent(
-        variable, _ -> new StateColumn(variable, trace.events(), formulas));
+    return columns.computeIfAbsent(variable, _ -> new StateColumn(variable, box, formulas));
   }
 
   StateColumn property(Expr.Property property) {
@@ -89,7 +94,6 @@ final class RunValues {
 
   /** The column with this identity, which may change at every state. */
   StateColumn column(Object identity, StateColumn.Values values) {
-    return columns.computeIfAbsent(
-        identity, _ -> new StateColumn(values, trace.events(), formulas));
+    return columns.computeIfAbsent(identity, _ -> new StateColumn(values, box, formulas));
   }
 }

@@ -4,7 +4,7 @@ import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.formula.TermFactory;
-import io.cutcheck.trace.Events;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.trace.Variable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -23,23 +23,23 @@ final class StateColumn {
   /** Says where the value changes; null if it may change at every state. */
   private final Variable assignments;
 
-  private final Events events;
+  private final CutBox box;
   private final FormulaFactory formulas;
   private final StepFunction.Builder builder = new StepFunction.Builder();
   private final Int2ObjectMap<Term[]> byLag = new Int2ObjectOpenHashMap<>(2);
 
-  StateColumn(Variable variable, Events events, FormulaFactory formulas) {
-    this(variable::valueAt, variable, events, formulas);
+  StateColumn(Variable variable, CutBox box, FormulaFactory formulas) {
+    this(variable::valueAt, variable, box, formulas);
   }
 
-  StateColumn(Values values, Events events, FormulaFactory formulas) {
-    this(values, null, events, formulas);
+  StateColumn(Values values, CutBox box, FormulaFactory formulas) {
+    this(values, null, box, formulas);
   }
 
-  private StateColumn(Values values, Variable assignments, Events events, FormulaFactory formulas) {
+  private StateColumn(Values values, Variable assignments, CutBox box, FormulaFactory formulas) {
     this.values = values;
     this.assignments = assignments;
-    this.events = events;
+    this.box = box;
     this.formulas = formulas;
   }
 
@@ -49,7 +49,7 @@ final class StateColumn {
     }
     Term[] known = byLag.get(state.number());
     if (known == null) {
-      known = new Term[events.processCount()];
+      known = new Term[box.low().length];
       byLag.put(state.number(), known);
     }
     if (known[state.process()] == null) {
@@ -61,25 +61,32 @@ final class StateColumn {
 
   /** The next state after this fixed one that assigns the variable, or the greatest int. */
   int nextChange(BoundState state) {
-    int low = assignments.first(state.process());
-    int end = assignments.first(state.process() + 1);
-    for (int high = end; low < high; ) {
+    int next = firstAfter(state.process(), state.number());
+    return next < assignments.first(state.process() + 1)
+        ? assignments.state(next)
+        : Integer.MAX_VALUE;
+  }
+
+  private int firstAfter(int process, int state) {
+    int low = assignments.first(process);
+    for (int high = assignments.first(process + 1); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (assignments.state(middle) <= state.number()) {
+      if (assignments.state(middle) <= state) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low < end ? assignments.state(low) : Integer.MAX_VALUE;
+    return low;
   }
 
   private StepFunction ofStates(BoundState state) {
-    int last = events.countOf(state.process());
-    formulas.meter().charge(2L * last);
-    builder.start(state.process(), last + 1);
-    for (int done = 0; done <= last; done++) {
-      builder.set(done, values.at(state.process(), state.at(done)));
+    int first = box.low()[state.process()];
+    int last = box.high()[state.process()];
+    formulas.meter().charge(2L * (last - first));
+    builder.start(state.process(), last - first + 1);
+    for (int done = first; done <= last; done++) {
+      builder.set(done == first ? 0 : done, values.at(state.process(), state.at(done)));
     }
     StepFunction steps = builder.build();
     formulas.memory().keep(steps.size());
@@ -87,14 +94,22 @@ final class StateColumn {
   }
 
   private StepFunction ofAssignments(BoundState state) {
-    int first = assignments.first(state.process());
-    int end = assignments.first(state.process() + 1);
-    int last = events.countOf(state.process());
+    int process = state.process();
+    int low = box.low()[process];
+    int first = low == 0 ? assignments.first(process) : firstAfter(process, state.at(low));
+    int last = box.high()[process];
+    int end =
+        last == box.events().countOf(process)
+            ? assignments.first(process + 1)
+            : firstAfter(process, last);
     formulas.meter().poll(end - first);
     if (state.number() > 0) {
       formulas.memory().keep(end - first);
     }
-    builder.start(state.process(), end - first);
+    builder.start(process, end - first);
+    if (low > 0) {
+      builder.set(0, values.at(process, state.at(low)));
+    }
     for (int at = first; at < end && state.reaching(assignments.state(at)) <= last; at++) {
       builder.set(state.reaching(assignments.state(at)), assignments.value(at));
     }

@@ -97,6 +97,7 @@ final class ValueLoop {
     Map<Long, BoundState> samples = new LinkedHashMap<>();
     boolean changes = false;
     for (int process : processes) {
+      int low = translator.values.box.low()[process];
       Term term = translator.values.variable(variable).at(BoundState.current(process));
       if (term instanceof StepFunction steps) {
         changes = true;
@@ -104,10 +105,11 @@ final class ValueLoop {
         for (int step = 0;
             step < steps.size() && samples.size() <= EngineLimits.GROUPED_VALUES;
             step++) {
-          samples.putIfAbsent(steps.value(step), BoundState.fixed(process, steps.start(step)));
+          int state = Math.max(steps.start(step), low);
+          samples.putIfAbsent(steps.value(step), BoundState.fixed(process, state));
         }
       } else {
-        samples.putIfAbsent(((Term.Constant) term).value(), BoundState.fixed(process, 0));
+        samples.putIfAbsent(((Term.Constant) term).value(), BoundState.fixed(process, low));
       }
     }
     return changes && samples.size() <= EngineLimits.GROUPED_VALUES

@@ -126,6 +126,9 @@ public final class EngineLimits {
   /** The inputs of the gates of one window, at about 50 bytes each. */
   public static final long WINDOW_INPUTS = 2_000_000;
 
+  /** The parts of a question that the windows keep written out, at about 100 bytes each. */
+  public static final double KEPT_PARTS_PER_EVENT = 1.5;
+
   public static final int CACHED_AGGREGATES = 1 << 20;
 
   /** The edges that counting cuts under a bound on skew may make, which must fit the heap. */

@@ -103,9 +103,12 @@ public final class Budget {
     return defaultForWindows() == 0 ? 0 : withSetAside() / 100 * EngineLimits.WINDOW_PERCENT;
   }
 
-  /** Also sets aside what the check of these windows may take. */
-  public void chargeWindows(long count) {
-    long needed = Math.min(count, Long.MAX_VALUE / 100) * 100 / EngineLimits.WINDOW_PERCENT;
+  /** If they have a proof, also sets aside what its check may take. */
+  public void chargeWindows(long count, boolean hasProof) {
+    long needed =
+        hasProof
+            ? Math.min(count, Long.MAX_VALUE / 100) * 100 / EngineLimits.WINDOW_PERCENT
+            : count;
     long more = Math.clamp(needed - setAside, 0, remaining());
     withdrawn += more;
     solved += count;

@@ -43,16 +43,25 @@ public final class Search {
 
   public static Decision possibly(
       EventOrder order, Formula formula, Budget given, Workers workers) {
-    return possibly(order, formula, given, workers, Optional::empty);
+    return possibly(order, formula, true, given, workers);
   }
 
-  /** Another method has its turn after the walks, and before the space is covered. */
+  /** Only the walks of a {@code possibly}, which may find a witness but can't cover the space. */
+  public static Optional<Decision> walk(EventOrder order, Formula formula, Budget given) {
+    return walk(Program.compile(order, formula, given.planning().safePoint()), given);
+  }
+
+  private static Optional<Decision> walk(Program whole, Budget given) {
+    long walking = stepsForWalking(whole, ANNEALING_EFFORT, given.remaining());
+    Optional<SimulatedAnnealing.Found> annealed =
+        walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
+    given.chargeSearch(annealed.map(SimulatedAnnealing.Found::steps).orElse(walking));
+    return annealed.map(it -> new Decision.Held(METHOD, it.cut()));
+  }
+
+  /** The same as without the flag, but for the walks if they have had their turn. */
   public static Decision possibly(
-      EventOrder order,
-      Formula formula,
-      Budget given,
-      Workers workers,
-      Supplier<Optional<Decision>> afterWalks) {
+      EventOrder order, Formula formula, boolean walks, Budget given, Workers workers) {
     Program whole = Program.compile(order, formula, given.planning().safePoint());
     Program program = whole.projected();
     InputHistories tracks = new InputHistories(program);
@@ -64,17 +73,12 @@ public final class Search {
             program::fingerprint,
             program.safePoint());
     try (WorkerSession session = workers.openSession(search)) {
-      long walking = stepsForWalking(whole, ANNEALING_EFFORT, given.remaining());
-      Optional<SimulatedAnnealing.Found> annealed =
-          walking == 0 ? Optional.empty() : SimulatedAnnealing.witness(whole, walking);
-      if (annealed.isPresent()) {
-        given.chargeSearch(annealed.get().steps());
-        return new Decision.Held(METHOD, annealed.get().cut());
+      if (session.isForAnotherTask()) {
+        return incomplete(0, "of the way", given.steps());
       }
-      given.chargeSearch(walking);
-      Optional<Decision> other = afterWalks.get();
-      if (other.isPresent()) {
-        return other.get();
+      Optional<Decision> walked = walks ? walk(whole, given) : Optional.empty();
+      if (walked.isPresent()) {
+        return walked.get();
       }
       UnitLedger.Result result = search.drive(session, given.remaining());
       given.chargeSearch(search.ledger().tally().steps());
@@ -111,6 +115,9 @@ public final class Search {
       return unavoidable(order, whole, known.get());
     }
     try (WorkerSession session = workers.openSession(levels)) {
+      if (session.isForAnotherTask()) {
+        return incomplete(0, "of the way", given.steps());
+      }
       Optional<Supplier<Schedule>> walked =
           walking == 0 ? Optional.empty() : BeamSearch.avoid(program, walking);
       if (walked.isPresent()) {

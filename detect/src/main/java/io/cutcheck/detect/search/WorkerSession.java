@@ -2,6 +2,7 @@ package io.cutcheck.detect.search;
 
 import io.cutcheck.detect.search.ledger.SearchedRange;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 
 /**
@@ -13,11 +14,33 @@ public interface WorkerSession extends AutoCloseable {
   /** The state of a search after so many steps. It serves any budget of at least that many. */
   record Checkpoint(long steps, byte[] state) {}
 
+  /** For a search that this machine passes over on its way to the one that it helps with. */
+  WorkerSession PASSED_OVER =
+      new WorkerSession() {
+        @Override
+        public Supplier<byte[]> submit(byte[] unit) {
+          throw new CancellationException("this search is passed over");
+        }
+
+        @Override
+        public boolean isForAnotherTask() {
+          return true;
+        }
+      };
+
   /**
    * Has the unit run; the result waits for its outcome. The search waits in the order in which it
    * submits, and has a few hundred units out at most.
    */
   Supplier<byte[]> submit(byte[] unit);
+
+  /**
+   * Whether this machine has come only to help with another search of the same question. This one
+   * should then give up at once.
+   */
+  default boolean isForAnotherTask() {
+    return false;
+  }
 
   /** The state of this very question at an earlier checkpoint, within the budget. */
   default Optional<byte[]> checkpoint(long budget) {

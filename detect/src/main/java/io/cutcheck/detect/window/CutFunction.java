@@ -1,6 +1,7 @@
 package io.cutcheck.detect.window;
 
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class CutFunction {
   static final int SETTLED = -1;
 
   private static final int STEPS_PER_PART = 8;
+  private static final int OPERANDS_PER_PART = 6;
   private static final CutFunction[] LEAF = {};
 
   static final CutFunction ZERO = new CutFunction(Kind.CONSTANT, 0, 0, LEAF);
@@ -53,6 +55,7 @@ final class CutFunction {
   // The latest restriction, since parts are shared.
   private CutBox restrictedTo;
   private CutFunction restricted;
+  private boolean isCounted;
 
   private CutFunction(Kind kind, long least, long greatest, CutFunction[] operands) {
     this.kind = kind;
@@ -230,6 +233,19 @@ final class CutFunction {
       made.constant = divisor;
     }
     return made;
+  }
+
+  /** Its parts and their operands, each once. Call it at most once, on a new restriction. */
+  long countParts() {
+    if (isConstant() || isCounted) {
+      return 0;
+    }
+    isCounted = true;
+    long count = 1 + operands.length / OPERANDS_PER_PART;
+    for (CutFunction operand : operands) {
+      count += operand.countParts();
+    }
+    return count;
   }
 
   /** The same function on a box inside its own. Not for several threads. */

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.window;
 
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;

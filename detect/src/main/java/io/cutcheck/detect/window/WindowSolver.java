@@ -5,57 +5,103 @@ import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.normal.NormalForm;
+import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.search.WorkerSession;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.window.WrittenStretches.Stretch;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Derivation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Writes a {@code possibly} or a peak out, follows the run's own schedule, and then searches the
- * windows of a whole run.
- *
- * @param fewEvents a window with so many events is not worth halving
+ * Writes a {@code possibly} or a peak out, and searches the windows of a whole run. What stays open
+ * is no worse than the run's own schedule.
  */
-public record WindowSolver(EventOrder order, Binder binder, int fewEvents) {
-  /** Encoding a window costs about as much as so many events do. */
-  public static final int FEW_EVENTS = 200;
+public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, Workers workers) {
+  /** The checker may give the solver windows of so many events, even if the engine gave it none. */
+  private static final int LEAST_WIDEST = 1_000;
 
   /**
-   * Empty if the query can't be written out.
+   * Empty if the query can't even be evaluated at one cut.
    *
-   * @param preparing pays for writing out and for the schedule
+   * @param preparing pays for writing out, and as much again for the schedule
    * @param solving pays for the windows
    */
   public Optional<Enclosure> enclose(
       Query query, Tolerance tolerance, Meter preparing, Meter solving) {
+    long sign = query.modality() == Modality.LOWEST ? -1 : 1;
+    boolean isPeak = query.modality().isPeak();
+    Expr expr = isPeak ? NormalForm.of(query.predicate()) : NormalForm.preparedFor(query);
+    Meter following = preparing.forOtherThread(preparing.remaining());
+    BestCut best;
     try {
-      long sign = query.modality() == Modality.LOWEST ? -1 : 1;
-      CutFunction function = writtenOut(query, preparing).times(sign);
-      var best = new BestCut(order, function, preparing);
-      try {
-        best.followSchedule(function, preparing);
-      } catch (OutOfSteps _) {
-        // The best cut so far stands.
-      }
-      var search = new WindowSearch(order, function, best, fewEvents, solving);
-      search.run(tolerance);
-      return Optional.of(
-          new Enclosure(
-              best.cut(), sign * best.value(), sign * search.bound(), search.derivation()));
+      CutBox start = CutBox.at(order.events(), order.least());
+      CutFunction first = writtenOut(expr, isPeak, start, following).times(sign);
+      best = new BestCut(start.low(), first.within(start, following).least);
     } catch (OutOfSteps | MemoryLimit.Exceeded | ArithmeticException _) {
       return Optional.empty();
     }
+    var windows = new TickWindows(order, sizes);
+    var written =
+        new WrittenStretches(
+            windows, (box, meter) -> writtenOut(expr, isPeak, box, meter).times(sign), preparing);
+    // The solver's cuts soon pass the schedule's, which then can only matter for a tolerance.
+    if (!tolerance.isNone()) {
+      best = ScheduleFollower.improve(best, windows, written, following);
+    }
+    var search = new WindowSearch(windows, written, best, tolerance, solving);
+    if (solving.remaining() > 0) {
+      try (WorkerSession session =
+          workers.openSession(new WindowTask(windows, written, solving.safePoint()))) {
+        if (session.isForAnotherTask()) {
+          return Optional.empty();
+        }
+        search.run(session);
+      }
+    }
+    WindowLedger ledger = search.ledger();
+    solving.charge(ledger.steps);
+    if (tolerance.isNone() && ledger.bound() > ledger.best.value()) {
+      ledger.offer(ScheduleFollower.improve(ledger.best, windows, written, following));
+    }
+    return Optional.of(
+        new Enclosure(
+            ledger.best.cut(),
+            sign * ledger.best.value(),
+            limits(ledger, written, sign),
+            search.progress().share()));
   }
 
-  private CutFunction writtenOut(Query query, Meter meter) {
+  /** The solver's, and then that of bounds alone, which is quicker to confirm. */
+  private List<Enclosure.Bound> limits(WindowLedger ledger, WrittenStretches written, long sign) {
+    List<Enclosure.Bound> limits = new ArrayList<>();
+    var proof =
+        new Derivation.SolvedWindows(
+            ledger.starts.stream().filter(it -> it > 0).map(order.timeline()::hubEvent).toArray(),
+            Math.max(LEAST_WIDEST, ledger.widest),
+            Math.max(ledger.widest, written.widestPiece()));
+    if (ledger.bound() != WrittenStretches.UNBOUNDED) {
+      limits.add(new Enclosure.Bound(sign * ledger.bound(), proof));
+    }
+    long plain = written.all().stream().mapToLong(Stretch::bound).max().orElseThrow();
+    if (plain > ledger.bound() && plain != WrittenStretches.UNBOUNDED) {
+      limits.add(new Enclosure.Bound(sign * plain, proof));
+    }
+    return limits;
+  }
+
+  private CutFunction writtenOut(Expr expr, boolean isPeak, CutBox box, Meter meter) {
     var formulas = new FormulaFactory(meter, order.events().count());
+    Binder within = binder.within(box);
     return new CutFunctionCompiler(order.trace(), meter)
-        .of(
-            query.modality().isPeak()
-                ? binder.bindTerm(NormalForm.of(query.predicate()), formulas)
-                : binder.bind(NormalForm.preparedFor(query), formulas));
+        .of(isPeak ? within.bindTerm(expr, formulas) : within.bind(expr, formulas));
   }
 }

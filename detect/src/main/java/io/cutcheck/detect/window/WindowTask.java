@@ -1,9 +1,14 @@
 package io.cutcheck.detect.window;
 
-import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.order.CutBox;
+import io.cutcheck.detect.search.Workers;
+import io.cutcheck.detect.search.space.Fingerprint;
 import io.cutcheck.detect.window.CutFunction.Kind;
+import io.cutcheck.detect.window.WindowTurn.Outcome;
 import io.cutcheck.maxsat.Maximiser;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,33 +16,45 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One turn of the solver on one window: does the function pass {@code best} at some cut of the box?
- * Its result and its steps depend on nothing else, so it is a unit that any machine could take.
- *
- * @param function restricted to the box
- * @param effort in the solver's steps
+ * Takes the solver's turns on the windows of one question. An outcome and its steps depend only on
+ * the run, the question and the turn.
  */
-record WindowTask(EventOrder order, CutBox box, CutFunction function, long best, long effort) {
-  private static final int STEPS_PER_SOLVER_STEP = 8;
-
-  /**
-   * What a turn has shown.
-   *
-   * @param bound the function is no greater anywhere in the box
-   * @param better a cut at which it passes {@code best}
-   */
-  record Result(long bound, Optional<int[]> better) {}
+record WindowTask(TickWindows windows, WrittenStretches written, SafePoint safePoint)
+    implements Workers.Task {
+  static final int STEPS_PER_SOLVER_STEP = 8;
 
   private record Demand(CutFunction function, long level) {}
 
-  /**
-   * The widest sum among the conjuncts becomes the objective, and the others constraints.
-   *
-   * @throws Circuit.TooLarge if the window can't be encoded
-   */
-  Result run(Meter meter) {
+  @Override
+  public long fingerprint() {
+    var hash = new Fingerprint().add(windows.sizes().firstEffort());
+    written.all().forEach(it -> hash.add(it.ticks().last()).add(it.bound()));
+    return hash.value();
+  }
+
+  @Override
+  public byte[] run(byte[] unit) {
+    WindowTurn turn = WindowTurn.of(unit);
+    Meter meter = Meter.of(Long.MAX_VALUE, safePoint);
+    try {
+      CutBox box = windows.boxOf(turn.ticks(), meter);
+      return solve(turn, box, written.within(turn.ticks().first(), box, meter), meter).toBytes();
+    } catch (Circuit.TooLarge | MemoryLimit.Exceeded | ArithmeticException _) {
+      return new Outcome(Long.MAX_VALUE, Optional.empty(), WindowTurn.TOO_LARGE, meter.used())
+          .toBytes();
+    }
+  }
+
+  /** The widest sum among the conjuncts becomes the objective, and the others constraints. */
+  private Outcome solve(WindowTurn turn, CutBox box, CutFunction function, Meter meter) {
+    long best = turn.best();
+    if (function.greatest <= best || function.isConstant()) {
+      Optional<BestCut> better =
+          Optional.of(new BestCut(box.low(), function.least)).filter(it -> it.value() > best);
+      return new Outcome(function.greatest, better, 0, meter.used());
+    }
     var circuit = new Circuit(meter);
-    var events = new EventLiterals(order, box, circuit);
+    var events = new EventLiterals(windows.order(), box, circuit);
     var encoder = new LevelEncoder(circuit, events);
     List<Demand> demands = new ArrayList<>();
     addConjuncts(function, best + 1, demands);
@@ -56,7 +73,7 @@ record WindowTask(EventOrder order, CutBox box, CutFunction function, long best,
         Maximiser.solve(
             circuit.maximising(objective.positive()),
             wanted,
-            effort,
+            turn.effort(),
             _ -> {},
             steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
     long bound = function.greatest;
@@ -65,7 +82,12 @@ record WindowTask(EventOrder order, CutBox box, CutFunction function, long best,
     } else if (widest.function == function) {
       bound = Math.addExact(objective.least(), result.bound());
     }
-    return new Result(bound, result.best().map(events::cutOf));
+    Optional<BestCut> better =
+        result
+            .best()
+            .map(events::cutOf)
+            .map(it -> new BestCut(it, function.within(CutBox.at(box.events(), it), meter).least));
+    return new Outcome(bound, better, box.openEvents(), meter.used());
   }
 
   private static void addConjuncts(CutFunction function, long level, List<Demand> demands) {

@@ -91,8 +91,9 @@ public sealed interface Derivation {
    * its derivation.
    *
    * @param widest the most open events of a window that the engine gave to the solver
+   * @param piece the most open events on which it wrote the predicate out at once
    */
-  record SolvedWindows(int[] splits, int widest) implements Derivation {}
+  record SolvedWindows(int[] splits, int widest, int piece) implements Derivation {}
 
   /**
    * The regular conjuncts tie events together. Some disjuncts of the others are false once the

@@ -15,6 +15,7 @@ import io.cutcheck.verify.formula.JoinFormula.Position;
 import io.cutcheck.verify.formula.JoinFormula.Read;
 import io.cutcheck.verify.formula.Name;
 import io.cutcheck.verify.induction.Induction;
+import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
@@ -38,6 +39,9 @@ public final class Grounding {
   private static final Set<Operator> RELATIONS =
       Set.of(Operator.EQUAL, Operator.NOT_EQUAL, Operator.LESS, Operator.AT_MOST);
 
+  /** The term need only be right at these. */
+  final CutInterval cuts;
+
   final RunColumns columns;
   final Meter meter;
   final TermBuilder terms;
@@ -49,11 +53,12 @@ public final class Grounding {
   /** Null without the step {@code induction}, and while the addends of a sum are compiled. */
   private Induction induction;
 
-  private Grounding(HappenedBefore order, RunColumns columns, Meter meter) {
+  private Grounding(CutInterval cuts, RunColumns columns, Meter meter) {
+    this.cuts = cuts;
     this.columns = columns;
     this.meter = meter;
     this.terms = new TermBuilder(columns.run(), meter);
-    this.states = new StateReader(order, this);
+    this.states = new StateReader(cuts.order(), this);
   }
 
   /**
@@ -74,11 +79,19 @@ public final class Grounding {
       HappenedBefore order,
       RunColumns columns,
       Meter meter) {
-    var grounding = new Grounding(order, columns, meter);
+    var grounding = new Grounding(CutInterval.whole(order), columns, meter);
     if (keepsSumsWhole) {
       grounding.terms.keepSumsWhole();
     }
     grounding.induction = byInduction ? new Induction(order, grounding.terms, meter) : null;
+    return grounding.compile(new FormulaBuilder(columns, meter).of(predicate), Set.of()).term();
+  }
+
+  /** A term with whole sums that is right only at these cuts, and is often far smaller. */
+  public static GroundTerm within(
+      Expr predicate, CutInterval cuts, RunColumns columns, Meter meter) {
+    var grounding = new Grounding(cuts, columns, meter);
+    grounding.terms.keepSumsWhole();
     return grounding.compile(new FormulaBuilder(columns, meter).of(predicate), Set.of()).term();
   }
 

@@ -98,6 +98,9 @@ final class MemberGroups {
    * Each of the name's own conjuncts drops whole groups before they are divided any further.
    */
   void list(List<JoinFormula> own, LongPredicate test) {
+    if (groups == null && name instanceof Name.Messages it && !grounding.cuts.isWhole()) {
+      groups = List.of(atSomeCut(it.stage()));
+    }
     for (JoinFormula conjunct : own) {
       List<JoinFormula> reads = FreeNames.reads(name, Stream.of(conjunct));
       if (reads.stream().allMatch(MemberGroups::isAttribute)) {
@@ -113,6 +116,20 @@ final class MemberGroups {
     FreeNames.reads(name, Stream.concat(conjuncts, value)).forEach(this::divideBy);
     retain(test);
     totals = new GroundTerm[groups.size()];
+  }
+
+  /** All the messages that are in this stage at any of the cuts, and perhaps others. */
+  private IntArrayList atSomeCut(Expr.MessageStage stage) {
+    grounding.meter.charge(run.messages());
+    var found = new IntArrayList();
+    for (int message = 0; message < run.messages(); message++) {
+      if (run.isIn(run.send(message), grounding.cuts.upper())
+          && !(stage == Expr.MessageStage.IN_FLIGHT
+              && run.isReceived(message, grounding.cuts.lower()))) {
+        found.add(message);
+      }
+    }
+    return found;
   }
 
   private void retain(LongPredicate test) {

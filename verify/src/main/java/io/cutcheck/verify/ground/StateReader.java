@@ -50,6 +50,7 @@ final class StateReader {
   private final TermBuilder terms;
   private final StepFunctions pieces = new StepFunctions();
   private final Map<StepTable, Int2ObjectMap<GroundTerm>> longSeries = new HashMap<>();
+  private final Map<StepTable, Int2ObjectMap<GroundTerm>> shortened = new HashMap<>();
   private final Long2ObjectMap<GroundTerm> clocks = new Long2ObjectOpenHashMap<>();
 
   private final Int2ObjectMap<GroundTerm> numberByProcess = new Int2ObjectOpenHashMap<>();
@@ -96,10 +97,19 @@ final class StateReader {
   Template read(Read read, Set<Name> scope) {
     LongSupplier path = state(read.state());
     var known = longSeries.computeIfAbsent(read.table(), _ -> new Int2ObjectOpenHashMap<>());
+    var knownAtCut = shortened.computeIfAbsent(read.table(), _ -> new Int2ObjectOpenHashMap<>());
+    boolean isWhole = grounding.cuts.isWhole();
     LongFunction<GroundTerm> entry =
         key -> {
           long state = path.getAsLong();
-          return at(state, series(read.table(), (int) key, processOf(state), known));
+          int process = processOf(state);
+          int series = seriesOf(read.table(), (int) key, process);
+          if (series < 0) {
+            return Constant.ZERO;
+          }
+          return isWhole || numberOf(state) != AT_CUT
+              ? at(state, whole(read.table(), series, process, known))
+              : atCuts(read.table(), series, process, knownAtCut);
         };
     if (read.key() instanceof JoinFormula.Apply(KeyLookup lookup, JoinFormula text, _, _)) {
       Template key = grounding.compile(text, scope);
@@ -110,19 +120,41 @@ final class StateReader {
     return () -> entry.apply(number.term().min());
   }
 
-  private GroundTerm series(
-      StepTable table, int key, int process, Int2ObjectMap<GroundTerm> known) {
-    int series =
-        key < 0
-            ? key
-            : Arrays.binarySearch(
-                table.processes,
-                table.firstSeries[key],
-                table.firstSeries[key + 1],
-                (char) process);
-    if (series < 0) {
-      return Constant.ZERO;
+  private static int seriesOf(StepTable table, int key, int process) {
+    return key < 0
+        ? key
+        : Arrays.binarySearch(
+            table.processes, table.firstSeries[key], table.firstSeries[key + 1], (char) process);
+  }
+
+  /** Only the steps that the cuts can be in. */
+  private GroundTerm atCuts(
+      StepTable table, int series, int process, Int2ObjectMap<GroundTerm> known) {
+    GroundTerm term = known.get(series);
+    if (term != null) {
+      return term;
     }
+    int origin = table.origins[process];
+    int first = table.firstStep[series];
+    int end = table.firstStep[series + 1];
+    int next =
+        Math.abs(
+            Arrays.binarySearch(table.states, first, end, origin + grounding.cuts.lower()[process])
+                + 1);
+    pieces.add(0, next == first ? 0 : table.values[next - 1]);
+    for (; next < end && table.states[next] - origin <= grounding.cuts.upper()[process]; next++) {
+      pieces.add(table.states[next] - origin, table.values[next]);
+    }
+    term = pieces.build(process);
+    if (term instanceof Local it) {
+      terms.made(it.pieces());
+      known.put(series, term);
+    }
+    return term;
+  }
+
+  private GroundTerm whole(
+      StepTable table, int series, int process, Int2ObjectMap<GroundTerm> known) {
     int first = table.firstStep[series];
     int end = table.firstStep[series + 1];
     boolean isKept = end - first > SHORT_ENTRY || table.isVariable();

@@ -37,7 +37,11 @@ public final class GroundChecker {
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
     if (derivation instanceof Derivation.SolvedWindows step) {
-      return Tiling.trueCut(ground(predicate, step, meter), windowCache.whole(), step, meter)
+      return Tiling.trueCut(
+              cuts -> Grounding.within(predicate, cuts, columns, meter),
+              windowCache.whole(),
+              step,
+              meter)
           .map(this::withoutTicks);
     }
     return refutations(new LinearForms(order.run(), meter), derivation, meter)
@@ -89,7 +93,6 @@ public final class GroundChecker {
 
   private static boolean needsOnlyBounds(Derivation step) {
     return switch (step) {
-      case Derivation.SolvedWindows _ -> true;
       case Derivation.Boxes it -> Derivation.BOUNDS.equals(it.rest());
       case Derivation.Lockstep it ->
           Derivation.BOUNDS.equals(it.rest()) || needsOnlyBounds(it.rest());

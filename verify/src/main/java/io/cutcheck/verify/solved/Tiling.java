@@ -2,6 +2,7 @@ package io.cutcheck.verify.solved;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.InvalidStep;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.SettledEvents;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Divides the cuts into windows, and closes each by bounds or by a {@link WindowCheck}. Each split
@@ -18,26 +20,45 @@ import java.util.Optional;
  * whichever events the proof names, and those only affect the cost.
  */
 public final class Tiling {
-  /** The splits from {@code from} up to {@code to} are still to be made in it. */
+  /** After a tile that was too large to write out, the next has at most this share of it. */
+  private static final int SHARE_AFTER_FAILURE = 8;
+
+  /**
+   * The splits from {@code from} up to {@code to} are still to be made in it. Its condition is null
+   * until it has been written out.
+   */
   private record Tile(GroundTerm condition, CutInterval cuts, int from, int to) {}
 
   private final Derivation.SolvedWindows step;
+  private final Function<CutInterval, GroundTerm> writer;
   private final Meter meter;
   private final Deque<Tile> open = new ArrayDeque<>();
 
-  private Tiling(Derivation.SolvedWindows step, Meter meter) {
+  private long mostWritten;
+
+  private Tiling(
+      Function<CutInterval, GroundTerm> writer, Derivation.SolvedWindows step, Meter meter) {
+    this.writer = writer;
+    this.mostWritten = step.piece();
     this.step = step;
     this.meter = meter;
   }
 
-  /** A cut at which the condition is true, or nothing if there is none. */
+  /**
+   * A cut at which a condition is true, or nothing if there is none.
+   *
+   * @param writer gives the condition on some of the cuts
+   */
   public static Optional<int[]> trueCut(
-      GroundTerm condition, CutInterval cuts, Derivation.SolvedWindows step, Meter meter) {
+      Function<CutInterval, GroundTerm> writer,
+      CutInterval cuts,
+      Derivation.SolvedWindows step,
+      Meter meter) {
     if (!Arrays.stream(step.splits()).allMatch(cuts.order()::isEvent)) {
       throw new InvalidStep("a window begins at an event that the run does not have");
     }
-    var tiling = new Tiling(step, meter);
-    tiling.open.push(new Tile(condition, cuts, 0, step.splits().length));
+    var tiling = new Tiling(writer, step, meter);
+    tiling.open.push(new Tile(null, cuts, 0, step.splits().length));
     Optional<int[]> found = Optional.empty();
     while (found.isEmpty() && !tiling.open.isEmpty()) {
       found = tiling.closeOrSplit(tiling.open.pop());
@@ -47,8 +68,13 @@ public final class Tiling {
 
   private Optional<int[]> closeOrSplit(Tile given) {
     CutInterval cuts = given.cuts;
+    GroundTerm wider = given.condition != null ? given.condition : writtenOut(given);
+    if (wider == null) {
+      split(given);
+      return Optional.empty();
+    }
     var settled = new SettledEvents.Between(cuts.run(), cuts.lower(), cuts.upper());
-    GroundTerm condition = Restriction.of(given.condition, cuts.run(), settled, null, meter);
+    GroundTerm condition = Restriction.of(wider, cuts.run(), settled, null, meter);
     if (condition instanceof GroundTerm.Constant(long value)) {
       return value == 0 ? Optional.empty() : Optional.of(cuts.lower());
     }
@@ -62,6 +88,21 @@ public final class Tiling {
     }
     split(tile);
     return Optional.empty();
+  }
+
+  /** Null if the tile is too wide for that. */
+  private GroundTerm writtenOut(Tile tile) {
+    long width = tile.cuts.width();
+    boolean isLast = tile.from == tile.to && width <= step.widest();
+    try {
+      return isLast || width <= mostWritten ? writer.apply(tile.cuts) : null;
+    } catch (CheckerLimitReached tooLarge) {
+      if (isLast) {
+        throw tooLarge;
+      }
+      mostWritten = width / SHARE_AFTER_FAILURE;
+      return null;
+    }
   }
 
   private void split(Tile tile) {

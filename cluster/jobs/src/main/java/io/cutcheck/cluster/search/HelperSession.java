@@ -112,13 +112,14 @@ final class HelperSession {
    */
   private WorkerSession serve(Task rebuilt) {
     foreign = rebuilt.fingerprint() != invitation.fingerprint();
-    if (!foreign) {
-      task = rebuilt;
-      for (int core = 1; core < threads.cores(); core++) {
-        threads.start(this::runUnits);
-      }
-      runUnits();
+    if (foreign) {
+      return WorkerSession.PASSED_OVER; // A question may have windows and then a search.
     }
+    task = rebuilt;
+    for (int core = 1; core < threads.cores(); core++) {
+      threads.start(this::runUnits);
+    }
+    runUnits();
     throw new CancellationException();
   }
 

@@ -1,0 +1,125 @@
+package io.cutcheck.detect.window;
+
+import io.cutcheck.detect.search.ledger.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * All the state of a {@link WindowSearch}, which is its checkpoint.
+ *
+ * <p>Invariant: each cut at which the function passes the best value lies in a window that is open
+ * or under way, whose bound it does not pass. So the peak is always in a known interval.
+ */
+final class WindowLedger {
+  /** The effort of a window of one tick that the solver can't take. */
+  static final long STUCK = -1;
+
+  record Window(TickRange ticks, long bound, long effort) {}
+
+  /** A window that has been handed out, with the best value of that moment. */
+  record Lease(Window window, long best) {
+    WindowTurn turn() {
+      return new WindowTurn(window.ticks, best, window.effort);
+    }
+  }
+
+  /** The highest bound first, and then the narrowest. */
+  final NavigableSet<Window> open =
+      new TreeSet<>(
+          Comparator.comparingLong(Window::bound)
+              .thenComparingInt(it -> it.ticks.first() - it.ticks.last())
+              .thenComparingInt(it -> it.ticks.first())
+              .reversed());
+
+  /** The oldest first. */
+  final Deque<Lease> underWay = new ArrayDeque<>();
+
+  /** The ticks at which a window has begun. */
+  final BitSet starts = new BitSet();
+
+  BestCut best;
+  long steps;
+
+  /** The least budget with which the search comes this far. */
+  long neededSteps;
+
+  /** The most open events of a window that the solver has had. */
+  int widest;
+
+  int turnsSinceBest;
+
+  WindowLedger(BestCut best) {
+    this.best = best;
+  }
+
+  /** The function passes this at no cut. */
+  long bound() {
+    long bound = open.isEmpty() ? best.value() : Math.max(best.value(), open.first().bound);
+    for (Lease lease : underWay) {
+      bound = Math.max(bound, lease.window.bound);
+    }
+    return bound;
+  }
+
+  void add(Window window) {
+    starts.set(window.ticks.first());
+    if (window.bound > best.value()) {
+      open.add(window);
+    }
+  }
+
+  void offer(BestCut other) {
+    turnsSinceBest = other.value() > best.value() ? 0 : turnsSinceBest;
+    best = best.or(other);
+    while (!open.isEmpty() && open.last().bound <= best.value()) {
+      open.removeLast();
+    }
+  }
+
+  void charge(long count) {
+    steps += count;
+    neededSteps = Math.max(neededSteps, steps);
+  }
+
+  WireWriter writeTo(WireWriter out) {
+    out.put(best.cut()).put(best.value()).put(steps).put(neededSteps);
+    out.put(widest).put(turnsSinceBest).put(starts.stream().toArray()).put(open.size());
+    open.forEach(it -> write(it, out));
+    out.put(underWay.size());
+    underWay.forEach(it -> write(it.window, out).put(it.best));
+    return out;
+  }
+
+  static WindowLedger readFrom(ByteBuffer in) {
+    var ledger = new WindowLedger(new BestCut(WireWriter.ints(in), in.getLong()));
+    ledger.steps = in.getLong();
+    ledger.neededSteps = in.getLong();
+    ledger.widest = (int) in.getLong();
+    ledger.turnsSinceBest = (int) in.getLong();
+    for (int tick : WireWriter.ints(in)) {
+      ledger.starts.set(tick);
+    }
+    for (long count = in.getLong(); count > 0; count--) {
+      ledger.open.add(read(in));
+    }
+    for (long count = in.getLong(); count > 0; count--) {
+      ledger.underWay.add(new Lease(read(in), in.getLong()));
+    }
+    return ledger;
+  }
+
+  private static WireWriter write(Window window, WireWriter out) {
+    out.put(window.ticks.first()).put(window.ticks.last());
+    return out.put(window.bound).put(window.effort);
+  }
+
+  private static Window read(ByteBuffer in) {
+    return new Window(
+        new TickRange((int) in.getLong(), (int) in.getLong()), in.getLong(), in.getLong());
+  }
+}

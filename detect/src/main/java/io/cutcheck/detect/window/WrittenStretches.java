@@ -1,0 +1,141 @@
+package io.cutcheck.detect.window;
+
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.order.CutBox;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * A question as a function on each stretch of ticks. It is written out for the whole run if that is
+ * no dearer than one stretch at a time, and otherwise in pieces. On a short piece few members can
+ * meet, so a question that is quadratic in the run becomes linear.
+ *
+ * <p>What does not fit the limit on memory is written out again for each window. That is settled
+ * once, by counting, so a window's function and its steps are the same on every machine. Safe to
+ * share between threads.
+ */
+final class WrittenStretches {
+  /** The bound of a stretch that could not be written out. */
+  static final long UNBOUNDED = Long.MAX_VALUE;
+
+  /** After a piece that was too large, the next has at most this share of its events. */
+  private static final int SHARE_AFTER_FAILURE = 8;
+
+  /** The function is null unless it is kept. */
+  record Stretch(TickRange ticks, long bound, CutFunction function) {}
+
+  private final TickWindows windows;
+  private final BiFunction<CutBox, Meter, CutFunction> writer;
+  private final NavigableMap<Integer, Stretch> byFirstTick = new TreeMap<>();
+  private double stepsPerEvent = Double.POSITIVE_INFINITY;
+  private int mostEvents;
+  private int widestPiece;
+  private long partsLeft;
+
+  WrittenStretches(
+      TickWindows windows, BiFunction<CutBox, Meter, CutFunction> writer, Meter meter) {
+    this.windows = windows;
+    this.writer = writer;
+    mostEvents = windows.sizes().mostWritten();
+    partsLeft = (long) (windows.sizes().keptPartsPerEvent() * windows.order().events().count());
+    priceOneStretch(meter);
+    write(windows.whole(), meter);
+  }
+
+  /** In the order of their ticks, all of which they cover. */
+  Collection<Stretch> all() {
+    return byFirstTick.values();
+  }
+
+  /** The most open events of a piece that was written out at once. */
+  int widestPiece() {
+    return widestPiece;
+  }
+
+  /**
+   * The function on a box of cuts, all of which are in the stretch of this tick.
+   *
+   * @throws MemoryLimit.Exceeded if it is too large
+   */
+  CutFunction within(int tick, CutBox box, Meter meter) {
+    CutFunction kept = byFirstTick.floorEntry(tick).getValue().function;
+    if (kept == null) {
+      return writer.apply(box, meter).within(box, meter);
+    }
+    // A restriction leaves marks on the parts, which no two stretches share.
+    Meter unpaused = Meter.of(Long.MAX_VALUE, () -> {});
+    CutFunction function;
+    synchronized (kept) {
+      function = kept.within(box, unpaused);
+    }
+    meter.charge(unpaused.used());
+    return function;
+  }
+
+  private void priceOneStretch(Meter meter) {
+    TickRange sample = windows.whole();
+    for (boolean isLate = true; !windows.isStretch(sample); isLate = !isLate) {
+      sample = isLate ? sample.late() : sample.early();
+    }
+    if (sample.equals(windows.whole())) {
+      return;
+    }
+    Meter own = meter.share(meter.remaining() / SHARE_AFTER_FAILURE);
+    try {
+      writer.apply(windows.boxOf(sample, own), own);
+      int passed = windows.rankAt(sample.last() + 1) - windows.rankAt(sample.first());
+      stepsPerEvent = (double) own.used() / Math.max(1, passed);
+    } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
+      mostEvents = Math.min(mostEvents, windows.events(sample) / 2);
+    }
+  }
+
+  private void write(TickRange ticks, Meter meter) {
+    int events = windows.events(ticks);
+    boolean isLeast = windows.isSmall(ticks);
+    if (isLeast || events <= mostEvents) {
+      boolean isStretch = windows.isStretch(ticks);
+      Meter own = meter.share(isStretch ? Long.MAX_VALUE : (long) (stepsPerEvent * events));
+      try {
+        CutBox box = windows.boxOf(ticks, own);
+        CutFunction function = writer.apply(box, own);
+        widestPiece = Math.max(widestPiece, box.openEvents());
+        divide(ticks, function, meter);
+        return;
+      } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
+        mostEvents = Math.min(mostEvents, events / (isStretch ? 2 : SHARE_AFTER_FAILURE));
+      }
+    }
+    if (isLeast || meter.remaining() == 0) {
+      byFirstTick.put(ticks.first(), new Stretch(ticks, UNBOUNDED, null));
+    } else {
+      write(ticks.early(), meter);
+      write(ticks.late(), meter);
+    }
+  }
+
+  private void divide(TickRange ticks, CutFunction wider, Meter meter) {
+    CutFunction function;
+    CutBox box;
+    try {
+      box = windows.boxOf(ticks, meter);
+      function = wider.within(box, meter);
+    } catch (OutOfSteps | ArithmeticException _) {
+      byFirstTick.put(ticks.first(), new Stretch(ticks, wider.greatest, null));
+      return;
+    }
+    if (windows.isStretch(ticks) || function.isConstant()) {
+      long parts = function.countParts();
+      boolean fits = parts <= partsLeft;
+      partsLeft -= fits ? parts : 0;
+      byFirstTick.put(ticks.first(), new Stretch(ticks, function.greatest, fits ? function : null));
+    } else {
+      divide(ticks.early(), function, meter);
+      divide(ticks.late(), function, meter);
+    }
+  }
+}
