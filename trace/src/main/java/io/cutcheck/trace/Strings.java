@@ -37,11 +37,13 @@ public final class Strings {
   }
 
   public int codeOf(String value) {
-    JsonString text = JsonString.of(value);
-    int code = table.find(text);
-    OptionalLong integer = text.integer();
-    if (code != ABSENT || integer.isEmpty()) {
-      return code;
+    int code = table.find(JsonString.of(value));
+    return code == ABSENT ? codeOfInteger(JsonString.of(value).integer()) : code;
+  }
+
+  private int codeOfInteger(OptionalLong integer) {
+    if (integer.isEmpty()) {
+      return ABSENT;
     }
     LongIndex index = byInteger;
     if (index == null) {
