@@ -17,8 +17,9 @@ import io.cutcheck.cluster.security.Tls;
  * </pre>
  *
  * MODE is {@code open:RUNS:SECONDS} to keep so many runs open, {@code rate:RUNS_A_SECOND:SECONDS},
+ * {@code all:AT_ONCE:RUNS} to have so many runs decided as soon as may be,
  * or {@code store:AT_ONCE:RUNS} to fill the cluster with unchecked runs. Checked runs are deleted
- * again, unless {@code night} stands for {@code rate}: then all such clients keep theirs in one batch.
+ * again, but for a night: with {@code all}, or {@code night} for {@code rate}, all clients keep theirs in one batch.
  * For each it prints {@code run DUE WAIT ACKNOWLEDGED NAME}: the Unix time at which it was due,
  * and the seconds from then to its final report and to its acknowledgement. Except in a night, whose many clients
  * would each ask every node, every few seconds it prints
@@ -33,13 +34,14 @@ class Steady {
 
   final String client = "steady-%x".formatted(new Random().nextLong());
   final AtomicInteger numbers = new AtomicInteger();
+  final AtomicInteger begun = new AtomicInteger();
   final Queue<Result> results = new ConcurrentLinkedQueue<>();
   String batch = client;
   ClusterClient cluster;
   List<Path> tars;
 
   void main(String[] arguments) throws Exception {
-    batch = arguments[3].startsWith("night") ? "night" : client;
+    batch = arguments[3].matches("(night|all):.*") ? "night" : client;
     Path credentials = Path.of(arguments[1]);
     cluster =
         new ClusterClient(
@@ -63,6 +65,7 @@ class Steady {
           switch (mode[0]) {
             case "rate" -> () -> decide(due);
             case "open" -> () -> decideUntil(start + length);
+            case "all" -> () -> decideAll(length);
             default -> () -> store(length);
           });
     }
@@ -71,12 +74,23 @@ class Steady {
         done.get();
       }
     }
-    summarize(start + Math.max(length / 4.0, length - STEADY_SECONDS), start + length);
+    if (mode[0].equals("all")) {
+      summarize(start, now());
+    } else {
+      summarize(start + Math.max(length / 4.0, length - STEADY_SECONDS), start + length);
+    }
   }
 
   Void store(int runs) throws Exception {
     for (int number; (number = numbers.getAndIncrement()) < runs; ) {
       upload(number, null);
+    }
+    return null;
+  }
+
+  Void decideAll(int runs) throws Exception {
+    while (begun.getAndIncrement() < runs) {
+      decide(now());
     }
     return null;
   }
