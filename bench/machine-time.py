@@ -18,7 +18,8 @@ from pathlib import Path
 
 TICKS = os.sysconf("SC_CLK_TCK")
 STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
-THREAD_KINDS = {"compiler": ("C1 ", "C2 "), "collector": ("GC ", "G1 ", "VM Thread"), "serving": ("ForkJoinPool", "http", "HttpClient", "MasterPoller")}
+THREAD_KINDS = {"checking": ("worker",), "compiler": ("C1 ", "C2 "), "collector": ("GC ", "G1 ", "VM Thread"),
+                "serving": ("ForkJoinPool", "http", "HttpClient", "MasterPoller")}
 
 
 def own_seconds(stat: Path) -> tuple[str, float, float]:

@@ -115,6 +115,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | showing | [page](page.md) | a diagram that stays readable at two million events |
 | | [scale](scale.md) | the climb from 12 machines to 1,000 |
 | | [thousand-nodes](thousand-nodes.md) | what grew with the number of nodes on the new catalog, and the nights on 1,000 light nodes and on up to 484 machines |
+| | [where-the-time-goes](where-the-time-goes.md) | the whole night on 500 machines, against the hardware's limit: phases, tails, and what the machines did |
 | showing | [page](page.md) | a picture that survives two million events |
 | | [finding the cause](finding-the-cause.md) | which events to draw, comparing nights, and libraries without a build step |
 | | [issues](issues.md) | which failures have one cause, and which of them are news |

@@ -3,5 +3,65 @@
 ## The question for real machines
 
 One machine has 32 cores, one disk and no network, and the night needs some 60 core-hours and 4.4 TB of copies. So it leaves this open:
-**when all 20,000 full-size runs are offered at once to 1,000 one-core machines, how far is the night from what that hardware allows, and is the rest computing, a tail, or waiting?**
-No smaller cluster has the leader's load, or only 20 runs for each machine, which is what makes a tail. It is asked before the queue and column logs, and again after them. Six machines rehearse it.
+**when all 20,000 full-size runs are offered at once, how far is the night from what the hardware allows, and is the rest computing, a tail, or waiting?**
+No small cluster has the leader's load, or so few runs for each machine, which is what makes a tail. It is asked before the queue and column logs, and again after them.
+
+**1,000 machines were refused: 500 are the most to be had.** The night itself is at full size.
+
+## Method
+
+Virtual machines of one core and 4 GiB, with TLS and default flags. Their traffic goes through tunnels on their own cores, and their processors may differ by up to twice.
+25 clients of two cores ran `bench/Steady.java`, each with three payments runs of new seeds (512 processes, 2 million events, 49 questions), which it sent under 800 names. Every tenth upload had bugs, and every report was compared with the local one.
+`bench/machine-time.py` recorded each machine every 4 s, and `bench/night-table.py` made the tables. Each night was run once.
+
+## Before: `76e47995`, compressed JSON, 470 nodes and 5 keepers
+
+The nodes had first had 2,750 runs, and each client kept 44 open (`all:44:800`).
+
+**20,000 runs took 666 s, all as local. The limit is about 120 s, so that is 5.6 times the limit,** and 228 runs an hour a core.
+
+| the limit, for one run | seconds of a core | how it was counted |
+| --- | --- | --- |
+| decompressing 563 MB | 0.71 | `zstd -t` on one of these machines |
+| tokenising it | 0.75 | the least that a trial has measured, on another machine |
+| three hashes of 74 MB | 0.15 | at 1.45 GB/s |
+| three receives and two sends of 74 MB | 1.0 | 0.2 each: what the kernel and the tunnel cost a client |
+| 49 questions, twice | 0.2 | a guess: a nanosecond for each event |
+| **all** | **2.8** | times 20,000, over 470 cores: 120 s. Disks and links would allow less |
+
+| seconds until | half | 90% | the last |
+| --- | --- | --- | --- |
+| runs are acknowledged | 308 | 530 | 660 |
+| runs are decided | 328 | 550 | 666 |
+| a machine has stored its last copy | 604 | 650 | 663 |
+| a machine has checked its last run | 593 | 629 | 668 |
+
+| seconds for one run | median | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| to its acknowledgement | 9.7 | 47.5 | 106 |
+| to its final report | 29.8 | 72.4 | **510** |
+
+| share of the first 629 s, and seconds a run | nodes | keepers | clients |
+| --- | --- | --- | --- |
+| computing: reading and checking | **47%, 7.00** | | |
+| computing: the compiler and the collector | 5%, 0.68 | 1% | 1% |
+| sending and storing, in the process: TLS, hashes, calls | **12%, 1.85** | 37% | 17%, 0.25 |
+| sending: the kernel's network, the tunnel and other processes | **14%, 2.11** | 23% | 14%, 0.20 |
+| waiting for a core that the host had taken | 10%, 1.44 | 15% | 14% |
+| waiting for the disk | 0% | 0% | 0% |
+| idle | 12%, 1.75 | 24% | 54% |
+| MB received, sent and written | 230, 156, 227 | | 0, 77, 0 |
+
+**The machines were busy, so each must get less to do.** From the 60th to the 500th second they were idle for 3% to 4% of the time. Nearly all idling is waiting for uploads: 37% of the first minute, while cold clients began, and 43% after the 500th second, as clients ran out.
+
+**The tail is 39 s, or 6%.** Its cause is one client, which lost 35% of its cores to its host, ended 40 s after the others, and so was still sending. The last tenth of the machines had as many runs as the others (43), and lost as much to the host (57 s against 56).
+The very last was a slow one: 14 s of checking a run against 7, and 118 s lost to its host.
+
+What else it showed:
+
+- **A slow machine starves its own jobs.** One validated over 40 uploads and finished four checks, since validating goes first, and its waiting jobs were not stolen. That is the run of 510 s. A queue that is pulled has no such state.
+- **A MB that is received or sent costs about 10 ms of a core,** with its hashes and writes. So a worker that fetches JSON may pay 0.75 s, and so may its replica. Column logs are a third of that, so they matter more here than on one machine.
+- **Cold nodes are three times as slow.** Their first 2,750 runs, six each, took 235 s. On five such machines the compiler had had 37 to 51 s each after eight runs.
+- At the founding the first leader stepped down as too slow, under the calls of 475 blank nodes. `cluster init` took 23 s, and then said that the cluster had existed already.
+
+So, in order: the questions and the reading (7.0 s, against a limit of 1.7); the bytes (4.0 s, against 1.15); a cold process. Coordination is not what limits this size.
