@@ -66,6 +66,12 @@ final class ClusterCommand {
     private Integer nodes;
 
     @Option(
+        names = "--workers",
+        paramLabel = "N",
+        description = "How many workers to start beside them (default: none, or as before).")
+    private Integer workers;
+
+    @Option(
         names = "--port",
         paramLabel = "P",
         description = "Node i serves HTTP on P+i (default: 7700, or as before).")
@@ -95,6 +101,7 @@ final class ClusterCommand {
             new ClusterSpec(
                 folder,
                 nodes != null ? nodes : old.map(c -> c.nodes().size()).orElse(3),
+                workers != null ? workers : old.map(c -> c.workers().size()).orElse(0),
                 port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7700),
                 secure || old.map(LocalCluster::credentials).isPresent(),
                 Main.class.getName(),
@@ -137,11 +144,18 @@ final class ClusterCommand {
                   node.log());
         }
       }
+      for (LocalNode worker : cluster.workers()) {
+        Optional<ProcessHandle> process = worker.process();
+        out()
+            .printf(
+                "worker  %-11s  %s%n",
+                process.map(it -> "pid " + it.pid()).orElse("down"), worker.log());
+      }
       return exit.number();
     }
   }
 
-  @Command(name = "down", description = "Stop the nodes. Their data stays.")
+  @Command(name = "down", description = "Stop the nodes and workers. The data stays.")
   static final class Down extends InFolder {
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -168,6 +182,7 @@ final class ClusterCommand {
         out().println("  " + made.tokenFile(Role.READ) + ", to read and to ask");
         out().println("  " + made.tokenFile(Role.WRITE) + ", to upload and to delete too");
         out().println("  " + made.tokenFile(Role.ADMIN) + ", to rebuild and to drain too");
+        out().println("Each worker needs that certificate, and " + made.tokenFile(Role.WORKER));
         return ExitCode.OK.number();
       } catch (FileAlreadyExistsException e) {
         throw new UsageError("cutcheck: " + e.getMessage());

@@ -73,6 +73,7 @@ public final class Main {
               "Operate a cluster",
               List.of(
                   NodeCommand.class,
+                  WorkerCommand.class,
                   ClusterCommand.class,
                   TokenCommand.class,
                   HookCommand.class,

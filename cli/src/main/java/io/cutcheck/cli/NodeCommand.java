@@ -1,12 +1,9 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.HeapWatchdog;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
-import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.FreePorts;
-import io.cutcheck.cluster.common.InjectedFailure;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Vitals;
@@ -14,7 +11,6 @@ import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.coordination.UnresolvedKeepers;
 import io.cutcheck.cluster.jobs.CheckingSettings;
-import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.StoreSettings;
 import io.cutcheck.cluster.store.WrongStore;
 import java.io.IOException;
@@ -51,9 +47,6 @@ final class NodeCommand implements Callable<Integer> {
   private static final int KEEPER_PORTS = 4;
   private static final long MOST_REPAIR_MIB = 100_000;
 
-  /** A call that waits for a slow disk keeps its carrier, so one core needs more than one. */
-  private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
-
   @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's folder.")
   private Path data;
 
@@ -62,14 +55,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Mixin private CoordinationFlags coordination;
 
-  @Option(names = "--cores", paramLabel = "N", description = "Runs to check at once" + DEFAULT)
-  private int cores = Runtime.getRuntime().availableProcessors();
-
-  @Option(
-      names = "--memory",
-      paramLabel = "MIB",
-      description = "Heap that checks may use between them (default: three quarters of it).")
-  private long memoryMib = (Runtime.getRuntime().maxMemory() >> 20) * 3 / 4;
+  @Mixin private CheckingOptions checking;
 
   @Option(
       names = "--copies",
@@ -148,23 +134,6 @@ final class NodeCommand implements Callable<Integer> {
               + " a proxy that is not at port 80 or 443.")
   private List<String> allowedHosts = List.of();
 
-  @Option(
-      names = "--certify",
-      negatable = true,
-      fallbackValue = "true",
-      description =
-          "Have the independent checker confirm every verdict, as by default. With --no-certify it"
-              + " checks only witnesses.")
-  private boolean certify = CheckOptions.DEFAULT.certify();
-
-  @Option(
-      names = "--checkpoint-every",
-      paramLabel = "TIME",
-      defaultValue = "5s",
-      converter = Time.class,
-      description = "How much of a long search a crash may cost" + DEFAULT)
-  private Duration checkpointEvery;
-
   // Gains a check of what clients can't see: it caught a planted early acknowledgement in five
   // uploads, where 306 had looked right from outside. Off because the log and its memory only grow.
   // Give it in tests, to every node. See journal/real-systems.md.
@@ -173,11 +142,6 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "For tests: log the node's protocol here, to be checked by cutcheck itself.")
   private Optional<Path> protocolLog = Optional.empty();
-
-  // Gains faults at chosen units of a search (not measured). Off because it breaks the node on
-  // purpose. Give it only in fault tests. See journal/spreading-a-search.md for what those test.
-  @Option(names = "--unit-traps", hidden = true)
-  private Optional<Path> failpoints = Optional.empty();
 
   @Mixin private S3Options s3;
 
@@ -257,16 +221,8 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeSettings settings() throws IOException {
-    System.getProperties().putIfAbsent(CARRIERS, "" + Math.max(32, cores));
-    System.getProperties().putIfAbsent("http.maxConnections", "32");
-    // By default an idle connection is kept for 5 s, so most calls to a peer began with a
-    // handshake.
-    System.getProperties().putIfAbsent("http.keepAlive.time.server", "25");
     try {
-      // These gain a crash at an exact step, and a question that fails (not measured). Off because
-      // they break the node on purpose. Set them only in fault tests. See journal/faults.md.
-      Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
-      Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
+      checking.prepareProcess();
       // RocksDB gets its paths in the JVM's modified UTF-8, which spells these otherwise.
       if (!data.toAbsolutePath().toString().codePoints().allMatch(Character::isBmpCodePoint)) {
         throw new IllegalArgumentException(
@@ -295,16 +251,16 @@ final class NodeCommand implements Callable<Integer> {
               passedRetention == null ? retention : passedRetention,
               repairAfter,
               reserveMib << 20),
-          cores * repairMib << 20,
+          checking.cores() * repairMib << 20,
           s3.settings(),
           new CheckingSettings(
-              cores,
-              memoryMib << 20,
+              checking.cores(),
+              checking.memoryBytes(),
               querySpaceMib << 20,
               maxBudget,
               limits.limits(),
-              CheckOptions.DEFAULT.withCertify(certify)),
-          new SearchSettings(checkpointEvery, failpoints));
+              checking.options()),
+          checking.search());
     } catch (IllegalArgumentException e) {
       throw new UsageError("cutcheck: " + e.getMessage());
     }

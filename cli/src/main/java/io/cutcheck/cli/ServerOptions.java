@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -53,15 +54,15 @@ final class ServerOptions {
 
   ClusterClient connect(List<URI> servers, Duration patience) {
     try {
-      return new ClusterClient(
-          servers,
-          token(),
-          authority == null ? null : Tls.trusting(authority),
-          patience,
-          receipts());
+      return new ClusterClient(servers, token(), tls(), patience, receipts());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Null for the system's authorities. */
+  SSLContext tls() throws IOException {
+    return authority == null ? null : Tls.trusting(authority);
   }
 
   private ReceiptStore receipts() {
@@ -85,7 +86,7 @@ final class ServerOptions {
   }
 
   /** Null if there is none. A secret that was made from a file keeps the line's end. */
-  private String token() throws IOException {
+  String token() throws IOException {
     String text =
         tokenFile == null
             ? System.getenv(TOKEN_VARIABLE)

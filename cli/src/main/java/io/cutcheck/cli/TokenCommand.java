@@ -37,7 +37,7 @@ final class TokenCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description = "read, write or admin.")
+        description = "read, write, admin or worker.")
     private String role;
 
     @Option(

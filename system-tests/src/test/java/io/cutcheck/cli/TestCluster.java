@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Real nodes, started as {@code cluster up} starts them. Closing it kills them. */
 final class TestCluster implements AutoCloseable {
@@ -26,29 +27,40 @@ final class TestCluster implements AutoCloseable {
   private final List<Machine> machines;
   private final ReadinessProbe probe;
 
-  private TestCluster(Path folder, int nodes, boolean secure, String... flags) throws Exception {
+  private TestCluster(Path folder, int nodes, int workers, boolean secure, String... flags)
+      throws Exception {
     cluster =
         LocalCluster.up(
             new ClusterSpec(
                 folder,
                 nodes,
+                workers,
                 FreePorts.freeBlock(nodes),
                 secure,
                 Main.class.getName(),
                 List.of(flags)));
     machines =
-        cluster.nodes().stream()
+        Stream.concat(cluster.nodes().stream(), cluster.workers().stream())
             .map(n -> new Machine(n.command(), Path.of(n.data()), Path.of(n.log())).adopt(n.pid()))
             .toList();
     probe = new ReadinessProbe(cluster.readCredentials());
   }
 
   static TestCluster up(Path folder, int nodes, String... nodeFlags) throws Exception {
-    return new TestCluster(folder, nodes, false, nodeFlags);
+    return new TestCluster(folder, nodes, 0, false, nodeFlags);
   }
 
   static TestCluster secured(Path folder, int nodes, String... nodeFlags) throws Exception {
-    return new TestCluster(folder, nodes, true, nodeFlags);
+    return new TestCluster(folder, nodes, 0, true, nodeFlags);
+  }
+
+  static TestCluster withWorkers(
+      Path folder, int nodes, int workers, boolean secure, String... flags) throws Exception {
+    return new TestCluster(folder, nodes, workers, secure, flags);
+  }
+
+  Machine worker(int index) {
+    return machines.get(cluster.nodes().size() + index);
   }
 
   /** The first 1, 3 or 5 run ZooKeeper servers. */

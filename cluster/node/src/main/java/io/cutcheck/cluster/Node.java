@@ -21,6 +21,7 @@ import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.TeamRoutes;
 import io.cutcheck.cluster.http.WorkRoutes;
+import io.cutcheck.cluster.http.WorkerRoutes;
 import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.migration.Migration;
 import io.cutcheck.cluster.peer.CoordinatorWatch;
@@ -164,6 +165,9 @@ public final class Node implements AutoCloseable {
     routes.guardPeers(new PeerGuard(peers));
     new WorkRoutes(catalog, store, sources, services, settings.jobs(), settings.place().url())
         .addTo(routes, tasks.clock());
+    new WorkerRoutes(
+            catalog, peers, store, services.jobs(), settings.place().credentials(), this::obstacle)
+        .addTo(routes);
     PeerRoutes.add(routes, log.endpoints());
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());

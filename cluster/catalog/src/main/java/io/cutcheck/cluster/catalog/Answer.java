@@ -18,7 +18,7 @@ public record Answer(JsonNode value, Refusal.Kind refused, String why) {
         }
       };
 
-  static Answer of(Object value) {
+  public static Answer of(Object value) {
     return new Answer(CatalogCodec.MAPPER.valueToTree(value), null, null);
   }
 

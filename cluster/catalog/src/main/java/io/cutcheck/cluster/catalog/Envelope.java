@@ -55,7 +55,10 @@ public record Envelope(String type, JsonNode body) {
     }
   }
 
-  private <T> T open(Class<T> kind) {
+  /**
+   * @throws ClassCastException if it is not of that kind
+   */
+  public <T> T open(Class<T> kind) {
     try {
       Class<?> named = Class.forName(PACKAGES + type, false, Envelope.class.getClassLoader());
       return CatalogCodec.MAPPER.convertValue(body, named.asSubclass(kind));

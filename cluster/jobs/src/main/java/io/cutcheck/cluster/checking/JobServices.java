@@ -56,6 +56,7 @@ public record JobServices(
     WarmUp warmUp,
     SearchService searches,
     VerdictPublisher verdicts,
+    CheckpointStore checkpoints,
     CheckWaits waits,
     BackgroundTasks tasks) {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
@@ -148,6 +149,7 @@ public record JobServices(
         warmUp,
         searches,
         publisher,
+        checkpoints,
         new CheckWaits(catalog, peers, queue, clock),
         tasks);
   }

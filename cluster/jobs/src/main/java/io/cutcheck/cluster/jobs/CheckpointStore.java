@@ -25,7 +25,8 @@ import java.util.function.LongSupplier;
  *
  * @param spaceBytes for the checkpoints of all ad-hoc queries, and as much for those of suites
  */
-public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spaceBytes) {
+public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spaceBytes)
+    implements CheckpointShelf {
   /** Empty if the run has no such checkpoint. */
   public record Find(long runId, String key) implements Query<Optional<FileSlice>> {
     @Override
@@ -48,7 +49,7 @@ public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spac
     }
   }
 
-  /** Replaces the checkpoint, and credits the job with progress. */
+  @Override
   public void save(CheckId job, String key, byte[] bytes) throws IOException, InterruptedException {
     var space = new CheckpointSpace(spaceBytes.getAsLong(), store.scratch().freeBytes());
     FileSlice logs = catalog.readRecent(new Place(job, key, bytes.length, space)).orElse(null);
@@ -66,9 +67,9 @@ public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spac
     CrashPoint.CHECKPOINT_RECORDED.reach();
   }
 
-  /** Empty if there is none. If it can't be read, searching afresh gives the same answer. */
-  public Optional<byte[]> load(long runId, String key) throws IOException {
-    Optional<FileSlice> file = catalog.read(new Find(runId, key));
+  @Override
+  public Optional<byte[]> load(CheckId job, String key) throws IOException {
+    Optional<FileSlice> file = catalog.read(new Find(job.runId(), key));
     return file.isEmpty() ? Optional.empty() : Optional.of(store.bytes(file.get()));
   }
 }

@@ -124,6 +124,7 @@ public final class VerdictPublisher implements JobResults {
   boolean publishWhole(JobRecord before, Report result, Validation validation)
       throws IOException, InterruptedException {
     return before.hasSmallLogs()
+        && before.check().hasJob()
         && result.isFinal()
         && before.check().report() == null
         && !before.check().results().anyFinal()

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Invites peers to help with one search, and keeps those that accept supplied with units. It
  * invites a few at random, and more the more accept, so a busy cluster is hardly disturbed.
  */
-final class HelperRecruiter {
+final class HelperRecruiter implements SearchHelpers {
   private static final int MOST = 100;
   private static final int LEAST_INVITED_A_ROUND = 4;
 
@@ -49,13 +49,13 @@ final class HelperRecruiter {
     this.path = "/peer/searches/" + invitation.key();
   }
 
-  /** How many are running units now. */
-  int working() {
+  @Override
+  public int working() {
     return working.get();
   }
 
-  /** Sends one round of invitations. */
-  void invite() {
+  @Override
+  public void invite() {
     int refusing = approached.size() - accepted.size();
     int wanted = LEAST_INVITED_A_ROUND + 2 * accepted.size() - refusing / 2;
     peers.sample(MOST).stream()
@@ -68,8 +68,8 @@ final class HelperRecruiter {
             });
   }
 
-  /** Frees the helpers for other searches. Any that don't hear of it give up by themselves. */
-  void dismiss() {
+  @Override
+  public void dismiss() {
     dismissed = true;
     accepted.values().forEach(this::release);
   }
@@ -147,10 +147,10 @@ final class HelperRecruiter {
       return false;
     }
     try {
-      byte[] unit = ChecksummedUnit.wrap(taken.get().unit());
+      byte[] unit = Checksummed.wrap(taken.get().unit());
       byte[] outcome =
-          peers.call(peer, path, unit, SILENCE, in -> in.readNBytes(ChecksummedUnit.MOST_BYTES));
-      pending.finish(taken.get(), ChecksummedUnit.unwrap(outcome));
+          peers.call(peer, path, unit, SILENCE, in -> in.readNBytes(Checksummed.MOST_BYTES));
+      pending.finish(taken.get(), Checksummed.unwrap(outcome));
       return true;
     } catch (IOException e) {
       pending.giveBack(taken.get());

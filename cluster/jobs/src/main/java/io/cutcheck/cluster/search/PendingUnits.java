@@ -14,7 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * unit that has been out for too long is due again, and the first outcome wins, so nothing has to
  * tell a slow worker from a dead one.
  */
-final class PendingUnits {
+public final class PendingUnits {
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(300).toNanos();
   private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
   private static final int PATIENCE_IN_USUAL_TIMES = 4;

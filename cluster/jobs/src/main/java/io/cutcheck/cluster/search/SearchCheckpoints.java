@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.search;
 
-import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.CheckpointShelf;
 import io.cutcheck.cluster.jobs.QuestionContext;
 import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import java.io.IOException;
@@ -18,12 +18,12 @@ import org.slf4j.LoggerFactory;
 final class SearchCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(SearchCheckpoints.class);
 
-  private final CheckpointStore checkpoints;
+  private final CheckpointShelf checkpoints;
   private final QuestionContext context;
   private String key;
   private long savedSteps;
 
-  SearchCheckpoints(CheckpointStore checkpoints, QuestionContext context, String key) {
+  SearchCheckpoints(CheckpointShelf checkpoints, QuestionContext context, String key) {
     this.checkpoints = checkpoints;
     this.context = context;
     this.key = key;
@@ -70,7 +70,7 @@ final class SearchCheckpoints {
   private Optional<Checkpoint> read() {
     try {
       return checkpoints
-          .load(context.run().id(), key)
+          .load(context.job(), key)
           .filter(bytes -> bytes.length >= Long.BYTES)
           .map(
               bytes ->

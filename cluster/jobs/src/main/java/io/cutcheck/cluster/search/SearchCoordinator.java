@@ -1,11 +1,11 @@
 package io.cutcheck.cluster.search;
 
+import io.cutcheck.cluster.catalog.check.Checkpoints.Checkpoint;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;
-import io.cutcheck.cluster.jobs.CheckpointStore;
+import io.cutcheck.cluster.jobs.CheckpointShelf;
 import io.cutcheck.cluster.jobs.QuestionContext;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.WorkerSession;
@@ -39,7 +39,7 @@ final class SearchCoordinator implements WorkerSession {
   private final Clock clock;
   private final SpareThreads spareThreads;
   private final PendingUnits units;
-  private final HelperRecruiter helpers;
+  private final SearchHelpers helpers;
   private final SearchCheckpoints checkpoints;
   private final AtomicBoolean saving = new AtomicBoolean();
   private final long startedAtNanos;
@@ -55,8 +55,8 @@ final class SearchCoordinator implements WorkerSession {
       QuestionContext context,
       SearchSettings settings,
       Scheduler scheduler,
-      CheckpointStore checkpoints,
-      Peers peers,
+      CheckpointShelf checkpoints,
+      SearchHelpers.Source source,
       BackgroundTasks tasks) {
     this.task = task;
     this.context = context;
@@ -73,7 +73,7 @@ final class SearchCoordinator implements WorkerSession {
     this.tasks = tasks;
     SearchInvitation invitation = SearchInvitation.to(context, task.fingerprint());
     this.name = "%s/%.12s".formatted(invitation.run(), invitation.key());
-    this.helpers = new HelperRecruiter(peers, tasks, units, invitation);
+    this.helpers = source.of(units, invitation);
     this.checkpoints = new SearchCheckpoints(checkpoints, context, invitation.key());
     context.progress().accept("searching");
     context.searching().set(true);

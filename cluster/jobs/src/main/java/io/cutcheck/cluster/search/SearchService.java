@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SearchService {
   /** The longest unit that a peer may send. */
-  public static final int MOST_UNIT_BYTES = ChecksummedUnit.MOST_BYTES;
+  public static final int MOST_UNIT_BYTES = Checksummed.MOST_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
   private static final SearchInvitation.Answer DECLINED = new SearchInvitation.Answer(false, 0);
@@ -77,9 +77,14 @@ public final class SearchService {
 
   /** The options under which a question's search is checkpointed, and spread over idle nodes. */
   public CheckOptions optionsFor(QuestionContext question) {
-    return options.withWorkers(
-        task ->
-            new SearchCoordinator(task, question, settings, scheduler, checkpoints, peers, tasks));
+    return new SearchStarter(
+            settings,
+            options,
+            checkpoints,
+            scheduler,
+            (units, invitation) -> new HelperRecruiter(peers, tasks, units, invitation),
+            tasks)
+        .optionsFor(question);
   }
 
   /** Accepts if a core has nothing to do. The owner asks again until this node is ready. */
@@ -106,7 +111,7 @@ public final class SearchService {
   public byte[] run(String key, byte[] unit) throws IOException, InterruptedException {
     HelperSession present =
         sessionFor(key).orElseThrow(() -> new Unavailable("this node is not helping with " + key));
-    return ChecksummedUnit.wrap(present.run(ChecksummedUnit.unwrap(unit)));
+    return Checksummed.wrap(present.run(Checksummed.unwrap(unit)));
   }
 
   public void end(String key) {

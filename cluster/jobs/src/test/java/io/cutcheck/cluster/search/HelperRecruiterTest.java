@@ -82,14 +82,14 @@ class HelperRecruiterTest {
   @Test
   void everyFlippedBitAndEveryTruncationOfAUnitIsNoticed() throws IOException {
     byte[] unit = "some unit".getBytes(UTF_8);
-    byte[] sent = ChecksummedUnit.wrap(unit);
-    assertThat(ChecksummedUnit.unwrap(sent)).isEqualTo(unit);
+    byte[] sent = Checksummed.wrap(unit);
+    assertThat(Checksummed.unwrap(sent)).isEqualTo(unit);
     for (int bit = 0; bit < 8 * sent.length; bit++) {
       byte[] flipped = sent.clone();
       flipped[bit / 8] ^= (byte) (1 << bit % 8);
       byte[] truncated = Arrays.copyOf(sent, bit / 8);
-      assertThatThrownBy(() -> ChecksummedUnit.unwrap(flipped)).isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> ChecksummedUnit.unwrap(truncated)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> Checksummed.unwrap(flipped)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> Checksummed.unwrap(truncated)).isInstanceOf(IOException.class);
     }
   }
 }

@@ -76,14 +76,14 @@ class SearchCheckpointsTest {
             new CheckId(run, "run", CheckId.adHocName("ended")), "e" + i, new byte[1000 + i]);
       }
       assertThat(keysOfQueries(node)).containsExactly("a", "e4");
-      assertThat(store.load(run, "e3")).isEmpty();
+      assertThat(store.load(first, "e3")).isEmpty();
 
       store.save(first, "b", new byte[1100]);
       assertThatThrownBy(() -> store.save(first, "c", new byte[1000]))
           .hasMessageContaining("--query-space");
       store.save(new CheckId(run, "run", "suite@v1"), "c", new byte[1000]);
-      assertThat(store.load(run, "a").orElseThrow()).hasSize(1000);
-      assertThat(store.load(run, "e4")).isEmpty();
+      assertThat(store.load(first, "a").orElseThrow()).hasSize(1000);
+      assertThat(store.load(first, "e4")).isEmpty();
       assertThat(node.catalog().inspect(Recount::problems)).isEmpty();
     }
   }
@@ -96,7 +96,7 @@ class SearchCheckpointsTest {
       for (String name : new String[] {"one", "other", "other", "one"}) {
         long run = node.addRun(name, "logs " + logs++).id();
         CheckId job = ask(node, name);
-        assertThat(store.load(run, "key")).isEmpty();
+        assertThat(store.load(job, "key")).isEmpty();
         store.save(job, "key", new byte[1000]);
         assertThat(keysOfQueries(node)).hasSize(1);
         assertThat(node.catalog().execute(new DeleteRun(node.rows().now(), name))).isTrue();

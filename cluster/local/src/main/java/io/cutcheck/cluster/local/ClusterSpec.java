@@ -14,6 +14,7 @@ import java.util.List;
 public record ClusterSpec(
     Path folder,
     int nodes,
+    int workers,
     int port,
     boolean secure,
     String mainClass,
@@ -23,6 +24,9 @@ public record ClusterSpec(
   public ClusterSpec {
     if (nodes < 1 || nodes > MAX_NODES) {
       throw new IllegalArgumentException("--nodes must be from 1 to " + MAX_NODES);
+    }
+    if (workers < 0 || workers > MAX_NODES) {
+      throw new IllegalArgumentException("--workers must be from 0 to " + MAX_NODES);
     }
     if (port < 1 || port + nodes > 65536) {
       throw new IllegalArgumentException("--port leaves no room for " + nodes + " nodes");

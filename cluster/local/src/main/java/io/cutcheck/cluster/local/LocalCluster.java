@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A cluster on this machine, as its folder's cluster.json describes it.
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
  */
 public record LocalCluster(
     List<LocalNode> nodes,
+    List<LocalNode> workers,
     int keeperPort,
     String credentials,
     List<String> flags,
@@ -44,6 +46,7 @@ public record LocalCluster(
 
   public LocalCluster {
     nodes = List.copyOf(nodes);
+    workers = workers == null ? List.of() : List.copyOf(workers);
   }
 
   public static boolean existsIn(Path folder) {
@@ -64,6 +67,9 @@ public record LocalCluster(
     if (plan.secure() && !Files.exists(secrets)) {
       Credentials.create(secrets, List.of());
     }
+    if (plan.secure() && plan.workers() > 0) {
+      Credentials.addWorkerToken(secrets);
+    }
     FurtherFlags earlier =
         existsIn(plan.folder()) ? read(plan.folder()).keptFlags() : FurtherFlags.of(List.of());
     boolean isNew = !existsIn(plan.folder()) || read(plan.folder()).unfounded;
@@ -79,16 +85,33 @@ public record LocalCluster(
         nodes.add(
             node.withPid(running.isPresent() ? running.get().pid() : started.start(index, node)));
       }
+      List<LocalNode> workers = new ArrayList<>();
+      for (int index = 0; index < plan.workers(); index++) {
+        LocalNode worker = commands.worker(index);
+        Optional<ProcessHandle> running = worker.process();
+        workers.add(
+            worker.withPid(
+                running.isPresent()
+                    ? running.get().pid()
+                    : started.start(nodes.size() + index, worker)));
+      }
+      if (existsIn(plan.folder())) {
+        read(plan.folder()).workers.stream()
+            .skip(plan.workers())
+            .forEach(it -> it.process().ifPresent(ProcessHandle::destroy));
+      }
       LocalCluster cluster =
           new LocalCluster(
               nodes,
+              workers,
               commands.keeperPort(),
               plan.secure() ? secrets.toString() : null,
               commands.flags().words(),
               false);
       // A flag that the nodes refuse must not stay.
       var starting =
-          new LocalCluster(nodes, cluster.keeperPort, cluster.credentials, earlier.words(), isNew);
+          new LocalCluster(
+              nodes, workers, cluster.keeperPort, cluster.credentials, earlier.words(), isNew);
       starting.write(plan.folder());
       starting.awaitReady(
           started.byIndex(), START_LIMIT.plus(START_LIMIT_A_NODE.multipliedBy(nodes.size())));
@@ -159,7 +182,7 @@ public record LocalCluster(
     }
   }
 
-  /** Stops every node, also those that somebody else has restarted. The data stays. */
+  /** Stops every node and worker, also those that somebody else has restarted. The data stays. */
   public void down() throws IOException, InterruptedException {
     if (!stopWith(ProcessHandle::destroy) && !stopWith(ProcessHandle::destroyForcibly)) {
       throw new IOException("these processes would not stop: " + processes());
@@ -178,8 +201,12 @@ public record LocalCluster(
   private List<ProcessHandle> processes() {
     return ProcessHandle.allProcesses()
         .filter(process -> process.info().command().orElse("").contains("/java"))
-        .filter(process -> nodes.stream().anyMatch(node -> node.runsAs(process)))
+        .filter(process -> all().stream().anyMatch(node -> node.runsAs(process)))
         .toList();
+  }
+
+  private List<LocalNode> all() {
+    return Stream.concat(nodes.stream(), workers.stream()).toList();
   }
 
   private void write(Path folder) throws IOException {
@@ -206,7 +233,7 @@ public record LocalCluster(
         while (!step.getValue().isDone(node.url())) {
           for (var entry : started.entrySet()) {
             if (!entry.getValue().isAlive()) {
-              throw failure(nodes.get(entry.getKey()), "has ended");
+              throw failure(all().get(entry.getKey()), "has ended");
             }
           }
           if (probe.isAnyUpgrading(keepers)) {
@@ -226,7 +253,11 @@ public record LocalCluster(
 
   private static IOException failure(LocalNode node, String what) throws IOException {
     return new IOException(
-        "the node at %s %s. The end of %s:%n%s"
-            .formatted(node.url(), what, node.log(), node.endOfLog()));
+        "the %s %s. The end of %s:%n%s"
+            .formatted(
+                node.url() == null ? "worker" : "node at " + node.url(),
+                what,
+                node.log(),
+                node.endOfLog()));
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -14,11 +15,17 @@ import java.util.stream.Stream;
 /**
  * One entry of cluster.json.
  *
+ * @param url null for a worker
  * @param pid as it was last started by {@code up}
  * @param command starts it again, from any folder
  */
 public record LocalNode(
-    URI url, long pid, String data, String log, boolean keeper, List<String> command) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) URI url,
+    long pid,
+    String data,
+    String log,
+    boolean keeper,
+    List<String> command) {
   public LocalNode {
     command = List.copyOf(command);
   }

@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.cutcheck.cluster.security.Credentials;
+import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.zookeeper.ServerAddress;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -20,6 +22,10 @@ record NodeCommandLines(
 
   private static final String TUNED =
       "-Xss.*|-XX:.*(Tier4|CompileCommand|Inline|HugePages|PerfData|HeapFreeRatio|G1|GCTime).*";
+  private static final List<String> WORKERS_FLAGS =
+      List.of(
+          "--cores --memory --certify --no-certify --checkpoint-every --unit-traps --store --store-endpoint"
+              .split(" "));
   private static final long FIRST_HEAP_MIB = 1024;
   private static final long LEAST_HEAP_MIB = 256;
   private static final long HEAP_MIB_A_CORE = 2800;
@@ -51,6 +57,26 @@ record NodeCommandLines(
         url(index), 0, data.toString(), data + ".log", index < zooKeeperServers, command);
   }
 
+  /** The worker, not yet started. It checks as the nodes were told to. */
+  LocalNode worker(int index) {
+    Path data = plan.folder().resolve("worker-" + index);
+    List<String> command = java(data);
+    String servers =
+        IntStream.range(0, plan.nodes())
+            .mapToObj(node -> url(node).toString())
+            .collect(Collectors.joining(","));
+    command.addAll(List.of(plan.mainClass(), "worker", "--name", "worker-" + index));
+    command.addAll(List.of("--server", servers, "--scratch", data.toString()));
+    if (plan.secure()) {
+      Path secrets = LocalCluster.credentialsIn(plan.folder());
+      command.addAll(List.of("--cacert", secrets.resolve("ca.pem").toString()));
+      command.addAll(
+          List.of("--token-file", secrets.resolve(Credentials.tokenName(Role.WORKER)).toString()));
+    }
+    WORKERS_FLAGS.forEach(name -> command.addAll(flags.byName().getOrDefault(name, List.of())));
+    return new LocalNode(null, 0, data.toString(), data + ".log", false, command);
+  }
+
   URI url(int index) {
     return URI.create(
         (plan.secure() ? "https://" : "http://") + HOST + ":" + (plan.port() + index));
@@ -75,7 +101,7 @@ record NodeCommandLines(
   }
 
   private List<String> java(Path data) {
-    int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), plan.nodes());
+    int cores = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), processes());
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(LocalNode.marker(data.toString()));
@@ -103,10 +129,14 @@ record NodeCommandLines(
     return command;
   }
 
+  private int processes() {
+    return plan.nodes() + plan.workers();
+  }
+
   private long heapMib(int cores) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    long share = memoryMib * 6 / 10 / plan.nodes();
+    long share = memoryMib * 6 / 10 / processes();
     return Math.clamp(Math.min(share, cores * HEAP_MIB_A_CORE), LEAST_HEAP_MIB, MOST_HEAP_MIB);
   }
 

@@ -45,7 +45,12 @@ class AwaitReadyTest {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       String log = Files.writeString(folder.resolve("log"), "").toString();
       new LocalCluster(
-              List.of(new LocalNode(url, 0, "", log, true, List.of())), 0, null, null, false)
+              List.of(new LocalNode(url, 0, "", log, true, List.of())),
+              List.of(),
+              0,
+              null,
+              null,
+              false)
           .awaitReady(Map.of(), Duration.ofMillis(200));
     } finally {
       server.stop(0);

@@ -30,7 +30,7 @@ public final class PeerRoutes {
     }
   }
 
-  private static void send(HttpCall call, Download download) throws IOException {
+  static void send(HttpCall call, Download download) throws IOException {
     try (InputStream in = download.filter().apply(Files.newInputStream(download.file()))) {
       long bytes = Files.size(download.file());
       call.stream(

@@ -50,6 +50,7 @@ final class RequestDispatcher extends Handler.Abstract {
 
   private final CallerMemory readers = new CallerMemory(BYTES_A_ROLE);
   private final CallerMemory writers = new CallerMemory(BYTES_A_ROLE);
+  private final CallerMemory workers = new CallerMemory(BYTES_A_ROLE);
   private final CallerMemory peers = new CallerMemory(Long.MAX_VALUE);
 
   RequestDispatcher(
@@ -114,13 +115,14 @@ final class RequestDispatcher extends Handler.Abstract {
     caller.requireAllowed(route, call);
     call.madeBy(caller);
     Role role = caller.role();
-    if (role == Role.PEER) {
+    if (role == Role.PEER || role == Role.WORKER) {
       GuardedConnector.trust(request);
     }
     try (CallerMemory.Share share = memoryOf(role).share()) {
       call.chargeTo(share);
       if (!route.isForClients()) {
-        // Nothing counts these calls, so the connection of any but a peer stays a stranger's.
+        // Nothing counts these calls, so the connection of any but a peer or a worker stays a
+        // stranger's.
         route.handler().handle(call);
       } else if (role == Role.READ) {
         runForReader(request, route, call);
@@ -136,6 +138,7 @@ final class RequestDispatcher extends Handler.Abstract {
     return switch (role) {
       case READ -> readers;
       case WRITE, ADMIN -> writers;
+      case WORKER -> workers;
       case PEER -> peers;
     };
   }

@@ -39,8 +39,11 @@ record TokenRoutes(Catalog catalog, NamedTokens tokens, boolean secured) {
         wanted.sha256 != null && wanted.sha256.matches("[0-9a-f]{64}"),
         "sha256 must be the token's hash, in 64 lowercase digits");
     require(
-        wanted.role != null && wanted.role.matches("read|write|admin"),
-        "the role must be read, write or admin");
+        wanted.role != null && wanted.role.matches("read|write|admin|worker"),
+        "the role must be read, write, admin or worker");
+    require(
+        wanted.prefixes == null || !"worker".equals(wanted.role),
+        "a worker is given any job, and so can't have prefixes");
     require(
         wanted.prefixes == null || !"admin".equals(wanted.role),
         "an admin can make any token, and so can't have prefixes");

@@ -46,8 +46,8 @@ public final class Credentials {
             new KeyManager[] {new IdentityKeyManager(() -> certificates.current().identity())},
             trust);
     for (Role role : Role.values()) {
-      if (role == Role.ADMIN && !Files.exists(tokenFile(role))) {
-        continue; // Version 1.0 made none. The peer token can stand in for it.
+      if ((role == Role.ADMIN || role == Role.WORKER) && !Files.exists(tokenFile(role))) {
+        continue; // Older versions made none. The peer token, or a named one, can stand in.
       }
       String token = Files.readString(tokenFile(role)).strip();
       if (token.length() < TOKEN_BYTES) {
@@ -82,14 +82,25 @@ public final class Credentials {
     CertificateIssuer certificates = CertificateIssuer.issue(hosts);
     Files.writeString(folder.resolve(AUTHORITY), certificates.authorityPem());
     for (Role role : Role.values()) {
-      byte[] token = new byte[TOKEN_BYTES];
-      new SecureRandom().nextBytes(token);
-      writeSecret(
-          folder.resolve(tokenName(role)),
-          Base64.getUrlEncoder().withoutPadding().encodeToString(token) + "\n");
+      writeToken(folder, role);
     }
     writeSecret(folder.resolve(IDENTITY), certificates.identityPem());
     return new Credentials(folder);
+  }
+
+  /** For a folder that an older version has made. The nodes read it when they next start. */
+  public static void addWorkerToken(Path folder) throws IOException {
+    if (!Files.exists(folder.resolve(tokenName(Role.WORKER)))) {
+      writeToken(folder, Role.WORKER);
+    }
+  }
+
+  private static void writeToken(Path folder, Role role) throws IOException {
+    byte[] token = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(token);
+    writeSecret(
+        folder.resolve(tokenName(role)),
+        Base64.getUrlEncoder().withoutPadding().encodeToString(token) + "\n");
   }
 
   /** For servers and peers' clients alike: shows this node's certificate, and trusts only nodes. */

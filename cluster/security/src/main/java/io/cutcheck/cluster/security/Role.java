@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.security;
 
-/** What a bearer token permits. Each role includes those before it. */
+/** What a bearer token permits. From {@link #READ} on, each includes those before it. */
 public enum Role {
+  /** Takes jobs and publishes their results. It includes no other role, and none includes it. */
+  WORKER,
   READ,
   WRITE,
   /** Also what acts on the whole cluster: rebuilding the catalog, and draining nodes. */
@@ -9,6 +11,6 @@ public enum Role {
   PEER;
 
   public boolean includes(Role needed) {
-    return compareTo(needed) >= 0;
+    return needed == WORKER ? this == WORKER : compareTo(needed) >= 0;
   }
 }

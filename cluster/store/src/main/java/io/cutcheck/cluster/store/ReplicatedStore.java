@@ -209,6 +209,13 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public Optional<Path> uncheckedCopy(FileSlice slice) {
+    return Optional.of(FileName.parse(slice.file()))
+        .filter(_ -> Slices.isWhole(slice))
+        .flatMap(disk::unchecked);
+  }
+
+  @Override
   public byte[] bytes(FileSlice slice) throws IOException {
     return reader.bytes(slice);
   }

@@ -92,6 +92,14 @@ public interface RunStore {
   /** Passes on a copy that was sound a moment ago, once, to a reader that checks it again. */
   <T> T readOnce(FileSlice slice, CopyReader<T> reader) throws IOException;
 
+  /**
+   * This node's own copy of the slice's file, for a reader that checks the hash itself. It may be
+   * gone or bad.
+   */
+  default Optional<Path> uncheckedCopy(FileSlice slice) {
+    return Optional.empty();
+  }
+
   /** The bytes of a small slice. Needs no room on the disk. */
   byte[] bytes(FileSlice slice) throws IOException;
 

@@ -6,26 +6,26 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * Adds a checksum to a unit or an outcome that goes over the network, since a changed bit could
- * hide a witness.
+ * Adds a checksum to a unit, an outcome or a result that goes over the network, since a changed bit
+ * could hide a witness.
  */
-final class ChecksummedUnit {
-  static final int MOST_BYTES = 64 << 20;
+public final class Checksummed {
+  public static final int MOST_BYTES = 64 << 20;
 
-  private ChecksummedUnit() {}
+  private Checksummed() {}
 
-  static byte[] wrap(byte[] content) {
+  public static byte[] wrap(byte[] content) {
     return ByteBuffer.allocate(content.length + Integer.BYTES)
         .put(content)
         .putInt(checksum(content))
         .array();
   }
 
-  static byte[] unwrap(byte[] wrapped) throws IOException {
+  public static byte[] unwrap(byte[] wrapped) throws IOException {
     int length = wrapped.length - Integer.BYTES;
     byte[] content = Arrays.copyOf(wrapped, Math.max(0, length));
     if (length < 0 || ByteBuffer.wrap(wrapped).getInt(length) != checksum(content)) {
-      throw new IOException("a unit or its outcome was damaged on the way");
+      throw new IOException("a body was damaged on the way");
     }
     return content;
   }

@@ -1,0 +1,195 @@
+package io.cutcheck.cluster.worker;
+
+import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.RunLogs;
+import io.cutcheck.cluster.store.HashedFile;
+import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.ScratchFolder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logs of a worker's jobs. Each is fetched while an earlier job still computes, from the bucket
+ * or else a replica chosen at random, and is accepted only if it has its hash.
+ */
+final class FetchedLogs implements RunLogs {
+  private static final Logger LOG = LoggerFactory.getLogger(FetchedLogs.class);
+  private static final Duration SMALL_SILENCE = Duration.ofSeconds(1);
+  private static final Duration LARGE_SILENCE = Duration.ofSeconds(3);
+
+  /** The last resort is a node that checks its copy first, and fetches one if it must. */
+  private static final Duration PATIENT_SILENCE = Duration.ofSeconds(30);
+
+  private static final int SMALL_AT_ONCE_A_CORE = 4;
+
+  /** One of the two is null. */
+  private record Copy(byte[] bytes, HashedFile file) {}
+
+  private final NodeLink nodes;
+  private final Passes passes;
+  private final Optional<Bucket> bucket;
+  private final ScratchFolder scratch;
+  private final BackgroundTasks tasks;
+  private final Map<FileSlice, Future<Copy>> copies = new ConcurrentHashMap<>();
+
+  /** The next job's bytes come first, and don't share the wire with those of a later one. */
+  private final Semaphore large;
+
+  private final Semaphore small;
+
+  FetchedLogs(
+      NodeLink nodes,
+      Passes passes,
+      WorkerSettings settings,
+      ScratchFolder scratch,
+      BackgroundTasks tasks) {
+    this.nodes = nodes;
+    this.passes = passes;
+    this.scratch = scratch;
+    this.tasks = tasks;
+    bucket = settings.bucket();
+    large = new Semaphore(settings.cores(), true);
+    small = new Semaphore(SMALL_AT_ONCE_A_CORE * settings.cores(), true);
+  }
+
+  Future<Copy> prefetch(FileSlice logs) {
+    return copies.compute(
+        logs,
+        (_, old) ->
+            old == null || old.state() == Future.State.FAILED
+                ? tasks.submit(() -> fetch(logs))
+                : old);
+  }
+
+  /** Lets go of the logs of the jobs that are held no more. */
+  void sweep() throws IOException {
+    for (var entry : copies.entrySet()) {
+      Future<Copy> copy = entry.getValue();
+      if (copy.isDone()
+          && !passes.covers(entry.getKey())
+          && copies.remove(entry.getKey(), copy)
+          && copy.state() == Future.State.SUCCESS
+          && copy.resultNow().file != null) {
+        copy.resultNow().file.close();
+      }
+    }
+  }
+
+  @Override
+  public <T> T read(FileSlice logs, RunStore.CopyReader<T> reader) throws IOException {
+    Copy copy = await(logs);
+    if (copy.file == null) {
+      try (HashedFile file =
+          scratch.spool(new ByteArrayInputStream(copy.bytes), copy.bytes.length)) {
+        return file.read(reader::read);
+      }
+    }
+    try {
+      return copy.file.read(reader::read);
+    } catch (IOException e) {
+      copies.remove(logs);
+      copy.file.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public byte[] bytes(FileSlice logs) throws IOException {
+    Copy copy = await(logs);
+    return copy.file == null ? copy.bytes : copy.file.read(Files::readAllBytes);
+  }
+
+  private Copy await(FileSlice logs) throws IOException {
+    try {
+      return prefetch(logs).get();
+    } catch (ExecutionException e) {
+      throw new Unavailable("the logs can't be fetched: " + e.getCause().getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Unavailable("the worker is stopping", e);
+    }
+  }
+
+  private Copy fetch(FileSlice logs) throws IOException, InterruptedException {
+    Semaphore places = isSmall(logs) ? small : large;
+    places.acquire();
+    try {
+      WorkApi.Pass pass = passes.of(logs);
+      return fromBucket(logs).orElse(null) instanceof Copy copy ? copy : fromNodes(logs, pass);
+    } finally {
+      places.release();
+    }
+  }
+
+  private Optional<Copy> fromBucket(FileSlice logs) {
+    try {
+      return bucket.isEmpty()
+          ? Optional.empty()
+          : bucket.get().get(logs.file(), logs.offset(), logs.blob().bytes(), in -> take(logs, in));
+    } catch (IOException e) {
+      LOG.warn("{} is fetched through a node: {}", logs.file(), e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private Copy fromNodes(FileSlice logs, WorkApi.Pass pass) throws IOException {
+    var replicas = new ArrayList<>(pass.replicas());
+    Collections.shuffle(replicas, tasks.random());
+    Duration silence = isSmall(logs) ? SMALL_SILENCE : LARGE_SILENCE;
+    for (URI replica : nodes.order(replicas).stream().limit(replicas.size()).toList()) {
+      try {
+        return nodes.call(
+            replica,
+            new NodeLink.Request(WorkApi.LOGS, pass.text(), null, silence),
+            in -> take(logs, in));
+      } catch (IOException e) {
+        LOG.debug("{} is fetched elsewhere", logs.file(), e);
+      }
+    }
+    return nodes.callAny(
+        replicas,
+        new NodeLink.Request(WorkApi.LOGS + "?checked=true", pass.text(), null, PATIENT_SILENCE),
+        in -> take(logs, in));
+  }
+
+  private Copy take(FileSlice logs, InputStream in) throws IOException {
+    Blob wanted = logs.blob();
+    if (isSmall(logs)) {
+      byte[] bytes = in.readNBytes((int) wanted.bytes() + 1);
+      if (Sha256.of(bytes).equals(wanted)) {
+        return new Copy(bytes, null);
+      }
+    } else {
+      HashedFile file = scratch.spool(in, wanted.bytes());
+      if (file.blob().equals(wanted)) {
+        return new Copy(null, file);
+      }
+      file.close();
+    }
+    throw new IOException(logs.file() + " does not match its hash");
+  }
+
+  private static boolean isSmall(FileSlice logs) {
+    return logs.blob().bytes() <= Pack.MOST_BYTES_A_PART;
+  }
+}

@@ -1,0 +1,53 @@
+package io.cutcheck.cluster.worker;
+
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.jobs.CheckpointShelf;
+import io.cutcheck.cluster.jobs.JobRecord;
+import io.cutcheck.cluster.jobs.JobResults;
+import io.cutcheck.cluster.search.Checksummed;
+import io.cutcheck.query.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Has a node store a worker's reports and checkpoints, if it can one that has the run's logs. */
+record RemoteResults(NodeLink nodes, Passes passes) implements JobResults, CheckpointShelf {
+  private static final Duration SILENCE = Duration.ofSeconds(15);
+
+  @Override
+  public Optional<Report> stored(CheckRow check) throws IOException {
+    byte[] report = check.report() == null ? new byte[0] : call(check.id(), WorkApi.REPORT, null);
+    return report.length == 0 ? Optional.empty() : Optional.of(Report.parse(report));
+  }
+
+  @Override
+  public void deliver(JobRecord before, Report result, Validation validation) throws IOException {
+    call(
+        before.id(),
+        WorkApi.REPORT,
+        CatalogCodec.write(new WorkApi.Result(result.toBytes(), validation)));
+  }
+
+  @Override
+  public void save(CheckId job, String key, byte[] bytes) throws IOException {
+    call(job, WorkApi.CHECKPOINT + key, bytes);
+  }
+
+  @Override
+  public Optional<byte[]> load(CheckId job, String key) throws IOException {
+    return Optional.of(call(job, WorkApi.CHECKPOINT + key, null)).filter(bytes -> bytes.length > 0);
+  }
+
+  /** Both ways with a checksum, since a changed bit could change a verdict. */
+  private byte[] call(CheckId job, String path, byte[] body) throws IOException {
+    WorkApi.Pass pass = passes.of(job);
+    byte[] wrapped = body == null ? null : Checksummed.wrap(body);
+    return nodes.callAny(
+        pass.replicas(),
+        new NodeLink.Request(path, pass.text(), wrapped, SILENCE),
+        in -> Checksummed.unwrap(in.readAllBytes()));
+  }
+}

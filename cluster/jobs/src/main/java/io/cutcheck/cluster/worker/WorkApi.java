@@ -1,0 +1,43 @@
+package io.cutcheck.cluster.worker;
+
+import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.queue.Grant;
+import java.net.URI;
+import java.util.List;
+
+/** The calls that workers make to nodes. They are no part of the public API. */
+public final class WorkApi {
+  public static final String CALL = "/work/call";
+  public static final String LOGS = "/work/logs";
+  public static final String REPORT = "/work/report";
+  public static final String CATALOG = "/work/catalog";
+  public static final String CHECKPOINT = "/work/checkpoints/";
+
+  /** Every call names the worker's engine, and all but the first kind show a job's pass. */
+  public static final String ENGINE_HEADER = "Cutcheck-Engine";
+
+  public static final String PASS_HEADER = "Cutcheck-Pass";
+
+  /** No node's id begins so. */
+  public static final String NAME_PREFIX = "worker/";
+
+  private WorkApi() {}
+
+  /**
+   * What a worker needs for one job, beside its record.
+   *
+   * @param text signed by a node, for the header. It lets the worker act on this job alone
+   * @param replicas the nodes that have the logs
+   */
+  public record Pass(String text, List<URI> replicas) {}
+
+  /**
+   * @param passes one for each job that the grant begins
+   */
+  public record Granted(Grant grant, List<Pass> passes) {}
+
+  /**
+   * @param validation or null
+   */
+  public record Result(byte[] report, Validation validation) {}
+}
