@@ -1,5 +1,8 @@
 package io.cutcheck.testkit;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Predicates of the shapes for which a join has a shortcut, and near misses of those, which other
  * random queries seldom have. They fit {@link RandomRuns#withHistory}.
@@ -99,6 +102,141 @@ public final class RandomNestedQueries {
                 key.replace("#", "b"),
                 random.between(-2, 2),
                 test("y")));
+  }
+
+  /** Two members, perhaps with a key in common, that two or three comparisons tie together. */
+  public String band() {
+    String[] one = member("a");
+    String[] other = member("b");
+    List<String> tests = new ArrayList<>();
+    for (int left = random.between(1, 3); left > 0; left--) {
+      tests.add(comparison(one[0], other[0]));
+    }
+    tests.add(
+        random
+            .of("true", "true", "name(#) == name(@)", "#.a == @.a")
+            .replace("#", one[0])
+            .replace("@", other[0]));
+    String all = String.join(" and ", tests);
+    String pairs = "%s %s %s".formatted(all, one[1], other[1]);
+    return random.of(
+        "ended and count(%s) %% 2 == 0".formatted(pairs),
+        "ended and count(any(%s %s) %s) %% 2 == 0".formatted(all, other[1], one[1]),
+        "any(%s and %s)".formatted(rare(one[0], other[0]), pairs),
+        "any(%s and %s)".formatted(rare(one[0], other[0]), pairs),
+        "any(%s and count(%s %s) == %d %s)"
+            .formatted(rare(one[0], one[0]), all, other[1], random.between(0, 3), one[1]));
+  }
+
+  /** A pair with nothing between its two, or beyond one of them. */
+  public String nothingBetween() {
+    String value = random.of("ts(#)", "seq(#)", "#.x + seq(#)");
+    boolean rises = random.chance(.5);
+    String pairs =
+        "%s %s %s and not any(%s and %s %s %s and %s %s %s for g in events) for e in events if %s for f in events"
+            .formatted(
+                value.replace("#", "f"),
+                rises ? ">" : "<=",
+                value.replace("#", "e"),
+                test("g"),
+                value.replace("#", "g"),
+                rises ? random.of(">", ">=") : random.of("<", "<="),
+                value.replace("#", "e"),
+                value.replace("#", "g"),
+                rises ? random.of("<", "<=") : random.of(">", ">="),
+                value.replace("#", "f"),
+                test("e"));
+    return random.chance(.6)
+        ? "ended and count(%s) %% 2 == 0".formatted(pairs)
+        : "any(%s and %s)".formatted(rare("e", "f"), pairs);
+  }
+
+  /** An aggregate over pairs that is compared with an outer value, as in a percentile. */
+  public String rankAmongPairs() {
+    String tied =
+        random.of(
+            "for y in events if %s for z in events if z.x == y.x".formatted(test("y")),
+            "for m in sent for y in events if name(y) == dst(m) for z in procs if z.a == y.a",
+            "for z in procs for y in history(z) if %s".formatted(test("y")),
+            "for z in procs for k in z.log for y in events if y.x == z.log[k]");
+    String sides =
+        random
+            .of("# %s @", "@ %s #")
+            .formatted(relation())
+            .replace("#", value("y") + random.of("", " - z.x"))
+            .replace("@", value("c"));
+    String members = tied + " and " + sides;
+    String total =
+        random
+            .of(
+                "count(true %s)",
+                "count(true %s)",
+                "sum(z.x %s)",
+                "max(y.x %s)",
+                "min((y.x %s), default=0)",
+                "(1 if any(true %s) else 0)")
+            .formatted(members);
+    return random.chance(.5)
+        ? "ended and sum(%s for c in events) %% 3 == 0".formatted(total)
+        : "ended and any(%s == %d for c in events)".formatted(total, random.between(-2, 9));
+  }
+
+  /** An extreme over earlier states, some of which an outer value rules out. */
+  public String extremeOfHistories() {
+    String counts = "%s %s %s".formatted(value("r"), relation(), value("c"));
+    String members =
+        random
+            .of(
+                "# if @ else 0 for q in procs for r in history(q)",
+                "# for r in events if @",
+                "# for r in history(c) if @")
+            .replace("#", value("r"))
+            .replace("@", counts);
+    return "%s any(%s %% 4 == %d and seq(c) %% 5 == %d for c in %s)"
+        .formatted(
+            random.of("ended and", ""),
+            random.of("max(%s)", "min((%s), default=0)").formatted(members),
+            random.between(0, 3),
+            random.between(0, 4),
+            random.of("procs", "events"));
+  }
+
+  /** A state, and the clause that binds its name. */
+  private String[] member(String name) {
+    return random
+        .of(
+            "#;for # in events",
+            "#;for # in events",
+            "sender(#);for # in sent",
+            "receiver(#);for # in received",
+            "sender(#);for # in inflight",
+            "#;for # in procs if #.a",
+            "#;for # in procs for k# in #.log",
+            "prev(#);for # in procs for k# in #.txn")
+        .replace("#", name)
+        .split(";");
+  }
+
+  private String comparison(String one, String other) {
+    String value = random.of("seq(#)", "ts(#)", "#.x");
+    String mine = value.replace("#", one);
+    String theirs = value.replace("#", other);
+    int gap = random.between(-4, 4);
+    return random.of(
+        "%s %s %s".formatted(mine, relation(), theirs),
+        "%s %s %s + %d".formatted(theirs, relation(), mine, gap),
+        "%s - %s %s %d".formatted(mine, theirs, relation(), gap),
+        "%s - %s == %d".formatted(theirs, mine, gap),
+        "%s + %s %s %s".formatted(value(one), value(other), relation(), value(one)),
+        "%s before(%s, %s)".formatted(random.of("", "not"), one, other),
+        "%s before(%s, %s)".formatted(random.of("", "not"), other, one));
+  }
+
+  /**
+   * Few pairs pass it, and no summary can tell which, so the loss of one shows in an {@code any}.
+   */
+  private String rare(String one, String other) {
+    return "(7 * seq(%s) + 3 * seq(%s)) %% 23 == %d".formatted(one, other, random.between(0, 22));
   }
 
   private String earlierStates(String name, String last, String host) {

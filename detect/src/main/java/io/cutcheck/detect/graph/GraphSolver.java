@@ -130,8 +130,8 @@ public final class GraphSolver {
               .map(
                   ends ->
                       edges.closePath(
-                          nodeOf(ends.nodes().getFirst(), edges),
-                          nodeOf(ends.nodes().getLast(), edges)))
+                          edges.nodes.ofLiterals(ends.nodes().getFirst()),
+                          edges.nodes.ofLiterals(ends.nodes().getLast())))
               .orElse(CycleFinder.ANY);
       listed.put(graph, edges);
       Optional<IntList> cycle = CycleFinder.find(edges, through, context, meter);
@@ -144,15 +144,6 @@ public final class GraphSolver {
       }
       return false;
     }
-  }
-
-  private static int nodeOf(Tabular.NodeExpr literals, EdgeList edges) {
-    return edges.nodes.of(
-        literals,
-        it ->
-            it instanceof Expr.StringLiteral text
-                ? text.value()
-                : (Object) ((Expr.IntegerLiteral) it).value());
   }
 
   private Optional<Decision> witness(Expr predicate) {

@@ -69,6 +69,15 @@ final class NodeTable {
         });
   }
 
+  int ofLiterals(Tabular.NodeExpr literals) {
+    return of(
+        literals,
+        it ->
+            it instanceof Expr.StringLiteral text
+                ? text.value()
+                : (Object) ((Expr.IntegerLiteral) it).value());
+  }
+
   private int combine(Tabular.NodeExpr shape, IntUnaryOperator singles) {
     int node = singles.applyAsInt(0);
     int length = shape.values().size();

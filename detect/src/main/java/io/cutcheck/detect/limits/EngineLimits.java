@@ -131,6 +131,9 @@ public final class EngineLimits {
 
   public static final int CACHED_AGGREGATES = 1 << 20;
 
+  /** The members of one aggregate that are sorted, at about 50 bytes each. */
+  public static final int SORTED_MEMBERS = 4 << 20;
+
   /** The edges that counting cuts under a bound on skew may make, which must fit the heap. */
   public static final long SKEW_EDGES = 32L << 20;
 
@@ -142,6 +145,9 @@ public final class EngineLimits {
 
   /** The edges of one graph, or the operations of one query, at about 50 bytes each. */
   public static final int GENERATED_ROWS = 12 << 20;
+
+  /** The edges of a graph's outline, at about 20 bytes each. */
+  public static final int OUTLINED_EDGES = 30 << 20;
 
   /** The bindings of a {@code for} that are decided one by one, at about 150 bytes each. */
   public static final int OPEN_BINDINGS = 1 << 20;

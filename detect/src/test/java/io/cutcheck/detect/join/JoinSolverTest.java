@@ -101,6 +101,42 @@ class JoinSolverTest {
         seed -> asPossibly(new RandomNestedQueries(seed)::twoPairs));
   }
 
+  @Test
+  void agreesWithBruteForceOnBands() {
+    compare(
+        RUNS / 10, JoinSolverTest::longer, seed -> asPossibly(new RandomNestedQueries(seed)::band));
+  }
+
+  @Test
+  void agreesWithBruteForceOnNothingBetween() {
+    compare(
+        RUNS / 100,
+        seed -> RandomRuns.withHistory(seed, 2, 80),
+        seed -> asPossibly(new RandomNestedQueries(seed)::nothingBetween));
+  }
+
+  @Test
+  void agreesWithBruteForceOnRanksAmongPairs() {
+    compare(
+        RUNS / 10,
+        seed -> RandomRuns.withHistory(seed, 2, 16),
+        seed -> asPossibly(new RandomNestedQueries(seed)::rankAmongPairs));
+  }
+
+  @Test
+  void agreesWithBruteForceOnExtremesOfHistories() {
+    compare(
+        RUNS / 10,
+        JoinSolverTest::longer,
+        seed -> asPossibly(new RandomNestedQueries(seed)::extremeOfHistories));
+  }
+
+  private static RandomRun longer(long seed) {
+    return seed % 4 == 0
+        ? RandomRuns.withHistory(seed, 2, 80)
+        : RandomRuns.withHistory(seed, 3, 26);
+  }
+
   private static Supplier<String> asPossibly(Supplier<String> predicates) {
     return () -> "possibly " + predicates.get();
   }

@@ -9,6 +9,7 @@ import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.Precedence;
 import io.cutcheck.verify.run.Run;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,11 @@ public final class BlockContext {
     var other = new BlockContext(columns, events, order, sizes, numbers, meter.share(steps));
     other.box = box;
     return other;
+  }
+
+  /** Whether each of the run's processes has one state in the box. Ticks may have more. */
+  public boolean hasOneCut() {
+    return Arrays.equals(box.lower(), 0, run.processes(), box.upper(), 0, run.processes());
   }
 
   /** A slot, or the number of a name, that nothing else has. */

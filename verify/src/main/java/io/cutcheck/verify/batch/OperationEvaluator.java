@@ -142,11 +142,12 @@ final class OperationEvaluator extends Evaluator {
     for (int i = 0; i < count; i++) {
       Evaluator one = condition.high[i] != 0 ? then : otherwise;
       Evaluator other = condition.low[i] != 0 ? then : otherwise;
-      set(
-          i,
-          Math.min(one.low[i], other.low[i]),
-          Math.max(one.high[i], other.high[i]),
-          Math.max(condition.hints[i], Math.max(one.hints[i], other.hints[i])));
+      // While the choice is open, no halving of what it chooses from can settle it.
+      long hint =
+          condition.hints[i] != SplitHint.NONE
+              ? condition.hints[i]
+              : Math.max(one.hints[i], other.hints[i]);
+      set(i, Math.min(one.low[i], other.low[i]), Math.max(one.high[i], other.high[i]), hint);
     }
   }
 

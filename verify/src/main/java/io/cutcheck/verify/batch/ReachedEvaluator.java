@@ -2,8 +2,6 @@ package io.cutcheck.verify.batch;
 
 import io.cutcheck.verify.formula.JoinFormula.Reached;
 import io.cutcheck.verify.formula.Name;
-import io.cutcheck.verify.order.ChainLabels;
-import io.cutcheck.verify.order.EventLabels;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +14,8 @@ final class ReachedEvaluator extends Evaluator {
 
   private final CaseCuts cuts;
 
-  /** By chain, the last position that all cuts of the box have, and the first that none has. */
-  private final List<int[]> boxTimes = new ArrayList<>();
+  /** By chain. */
+  private final List<CutTimes> cutTimes = new ArrayList<>();
 
   ReachedEvaluator(BlockContext context, Reached reached, EvaluatorCompiler compiler) {
     super(context);
@@ -33,7 +31,7 @@ final class ReachedEvaluator extends Evaluator {
     cuts.load(batch);
     if (hasZones) {
       states.date(batch);
-      compareTimes(batch.size);
+      compareTimes(batch);
     }
     for (int row = 0; row < batch.size; row++) {
       if (states.isOnOneProcess(row)) {
@@ -60,35 +58,23 @@ final class ReachedEvaluator extends Evaluator {
     }
   }
 
-  private void compareTimes(int count) {
+  private void compareTimes(RowBatch batch) {
+    int count = batch.size;
     Arrays.fill(low, 0, count, 0);
     Arrays.fill(high, 0, count, 1);
     Arrays.fill(hints, 0, count, SplitHint.NONE);
     for (int index = 0; index < states.times().size(); index++) {
-      ChainLabels chain = context.order.chains()[index];
-      if (index == boxTimes.size()) {
-        boxTimes.add(timesOfBox(chain));
+      if (index == cutTimes.size()) {
+        cutTimes.add(new CutTimes(context, context.order.chains()[index]));
       }
-      int floor = boxTimes.get(index)[0];
-      int ceiling = boxTimes.get(index)[1];
-
-      cuts.date(chain, count);
+      Evaluator now = cutTimes.get(index);
+      now.evaluate(batch);
       Evaluator time = states.times().get(index);
       for (int row = 0; row < count; row++) {
-        high[row] &= time.low[row] < Math.min(ceiling, cuts.ceilings[row]) ? 1 : 0;
+        high[row] &= time.low[row] < now.high[row] ? 1 : 0;
         // It can be both surely in and surely out only if the case has no cut.
-        low[row] = high[row] & (time.high[row] <= Math.max(floor, cuts.floors[row]) ? 1 : low[row]);
+        low[row] = high[row] & (time.high[row] <= now.low[row] ? 1 : low[row]);
       }
     }
-  }
-
-  private int[] timesOfBox(ChainLabels chain) {
-    int floor = 0;
-    int ceiling = EventLabels.NEVER;
-    for (int process = 0; process < context.run.processes(); process++) {
-      floor = Math.max(floor, chain.past().at(process, context.box.lower()[process]));
-      ceiling = Math.min(ceiling, chain.future().at(process, context.box.upper()[process] + 1));
-    }
-    return new int[] {floor, ceiling};
   }
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.graph;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.OutOfSteps;
@@ -12,6 +13,7 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.witness.CutEvaluator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,20 +49,64 @@ public final class EachBindingCheck {
     this.claims = claims;
     this.scope = scope;
     this.atTheEnd = scope.at(scope.run().fullCut());
-    var counted =
-        new Expr.Aggregate(Expr.Fold.COUNT, predicate, form.bindings().clauses(), form.span());
-    atTheEnd.forEachMemberWith(
-        false,
-        counted,
-        List.of(),
-        (names, _) -> {
-          scope.meter().charge(STEPS_PER_BINDING);
-          open.put(numbersOf(names.get()), names.get());
-          if (open.size() > CheckerLimits.MOST_BINDINGS) {
-            throw new CheckerLimitReached("there are too many bindings for the checker");
-          }
-          return true;
-        });
+    if (!listsOpenByJoin()) {
+      open.clear();
+      var counted =
+          new Expr.Aggregate(Expr.Fold.COUNT, predicate, form.bindings().clauses(), form.span());
+      atTheEnd.forEachMemberWith(
+          false,
+          counted,
+          List.of(),
+          (names, _) -> {
+            addOpen(names.get());
+            return true;
+          });
+    }
+  }
+
+  /** False if the join can't, or gives up. */
+  private boolean listsOpenByJoin() {
+    List<Expr.Clause> clauses = form.bindings().clauses();
+    List<String> names = Lists.flatMap(clauses, it -> it.domain().names());
+    if (!CheckScope.isJoinable(form.bindings()) || Set.copyOf(names).size() < names.size()) {
+      return false;
+    }
+    try {
+      scope
+          .joins()
+          .listAtTheEnd(
+              CheckScope.restricted(clauses, List.of(new Expr.Not(predicate, form.span()))),
+              scope.order(),
+              scope.meter().share(scope.meter().remaining() / 2),
+              row -> addOpen(membersOf(row.values)));
+      return true;
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return false;
+    }
+  }
+
+  /** There are two numbers for each name. A process is in its last state. */
+  private List<CutEvaluator.BoundMember> membersOf(long[] numbers) {
+    List<CutEvaluator.BoundMember> members = new ArrayList<>();
+    for (Expr.Clause clause : form.bindings().clauses()) {
+      Expr.Domain domain = clause.domain();
+      for (String name : domain.names()) {
+        int member = (int) numbers[2 * members.size()];
+        boolean isProcess =
+            domain instanceof Expr.Domain.Processes || domain instanceof Expr.Domain.ProcessPairs;
+        int state = isProcess ? scope.run().length(member) : (int) numbers[2 * members.size() + 1];
+        members.add(new CutEvaluator.BoundMember(name, domain, member, state));
+      }
+    }
+    return members;
+  }
+
+  private void addOpen(List<CutEvaluator.BoundMember> names) {
+    scope.meter().charge(STEPS_PER_BINDING);
+    open.put(numbersOf(names), names);
+    if (open.size() > CheckerLimits.MOST_BINDINGS) {
+      throw new CheckerLimitReached("there are too many bindings for the checker");
+    }
   }
 
   private static IntList numbersOf(List<CutEvaluator.BoundMember> names) {
@@ -126,7 +172,9 @@ public final class EachBindingCheck {
         share
             .joins()
             .listBindings(
-                CheckScope.restricted(form.bindings().clauses(), List.of(predicate)),
+                CheckScope.restricted(
+                    Lists.map(form.bindings().clauses(), EachBindingCheck::loosened),
+                    List.of(predicate)),
                 CutInterval.whole(share.order()),
                 share.meter(),
                 row -> {
@@ -151,6 +199,21 @@ public final class EachBindingCheck {
       // The others are tried one by one.
     }
     return passed;
+  }
+
+  /** The open bindings are known, and a filter's aggregates would be worked out at every cut. */
+  private static Expr.Clause loosened(Expr.Clause clause) {
+    return new Expr.Clause(
+        clause.domain(),
+        clause
+            .filter()
+            .map(
+                filter ->
+                    new Expr.And(
+                        Lists.filter(
+                            filter instanceof Expr.And ? filter.children() : List.of(filter),
+                            it -> it.descendants().noneMatch(Expr.Aggregate.class::isInstance)),
+                        filter.span())));
   }
 
   /**

@@ -1,13 +1,10 @@
 package io.cutcheck.verify.graph;
 
-import io.cutcheck.query.Expr;
-import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Optional;
@@ -43,17 +40,8 @@ final class PathCheck {
   }
 
   static Optional<int[]> trueCut(Tabular.Graph graph, CheckScope scope) {
-    TimedEdges edges = new TimedEdges(graph, scope);
-    Optional<Integer> added =
-        graph
-            .ends()
-            .map(
-                ends ->
-                    edges.add(
-                        nodeOf(ends.nodes().getLast(), edges),
-                        nodeOf(ends.nodes().getFirst(), edges),
-                        IntList.of(),
-                        IntList.of()));
+    TimedEdges edges = TimedEdges.onCycles(graph, scope);
+    Optional<Integer> added = graph.ends().map(_ -> edges.count() - 1);
     PathCheck check = new PathCheck(edges, scope);
     if (!check.findsCycle(added, scope)) {
       return Optional.empty();
@@ -66,19 +54,6 @@ final class PathCheck {
                     .intStream()
                     .map(edges.births::getInt)
                     .filter(it -> it != TimedEdges.NEVER))));
-  }
-
-  private static int nodeOf(Tabular.NodeExpr literals, TimedEdges edges) {
-    return edges.nodes.of(
-        new GraphNode(
-            literals.values().stream()
-                .map(
-                    it ->
-                        it instanceof Expr.StringLiteral text
-                            ? text.value()
-                            : Long.toString(((Expr.IntegerLiteral) it).value()))
-                .toList(),
-            literals.isTuple()));
   }
 
   private boolean findsCycle(Optional<Integer> added, CheckScope scope) {

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.graph;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.verify.join.YieldedRow;
 import io.cutcheck.verify.limits.CheckerLimitReached;
@@ -11,9 +12,12 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.NodeNumbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * The edges that a graph has at any cut. Each is there from its {@code birth}, an event, until its
@@ -34,17 +38,110 @@ final class TimedEdges {
   private final CheckScope scope;
   private final HappenedBefore order;
 
+  /**
+   * By generator: the node of event 0 in its copy of the order, or {@link #NEVER} if it has none.
+   */
+  private final IntArrayList zeros = new IntArrayList();
+
+  /** While only the ends of edges are taken down. */
+  private boolean isSketch;
+
+  /** Null, or else by node a rank in which both ends of an edge must tie for it to be kept. */
+  private int[] levels;
+
   TimedEdges(Tabular.Graph graph, CheckScope scope) {
+    this(scope);
+    addAll(graph);
+  }
+
+  private TimedEdges(CheckScope scope) {
     this.scope = scope;
     order = scope.order();
     nodes = new NodeNumbers(scope.run());
-    for (Expr.Aggregate generator : graph.generators()) {
+  }
+
+  /**
+   * Those that may be on a cycle, with one more edge from the end of a {@code reaches} to its
+   * start. Where names are only for what stays, most graphs have no cycle at all, so it first ranks
+   * the bare ends of all edges.
+   */
+  static TimedEdges onCycles(Tabular.Graph graph, CheckScope scope) {
+    TimedEdges edges = new TimedEdges(scope);
+    boolean hasTies = true;
+    if (graph.generators().stream()
+        .flatMap(it -> it.clauses().stream())
+        .map(Expr.Clause::domain)
+        .noneMatch(TimedEdges::comesAndGoes)) {
+      edges.isSketch = true;
+      edges.addAll(graph);
+      edges.close(graph);
+      hasTies = edges.level();
+    }
+    if (hasTies) {
+      edges.addAll(graph);
+    }
+    edges.levels = null;
+    edges.close(graph);
+    return edges;
+  }
+
+  private static boolean comesAndGoes(Expr.Domain domain) {
+    return domain instanceof Expr.Domain.Processes
+        || domain instanceof Expr.Domain.ProcessPairs
+        || domain instanceof Expr.Domain.MessageSet it && it.stage() == Expr.MessageStage.IN_FLIGHT;
+  }
+
+  /** Ends the sketch, and returns whether the ends of some edge tie. */
+  private boolean level() {
+    levels = Ranks.of(nodes.count(), tails, heads, scope.meter());
+    boolean hasTies =
+        IntStream.range(0, count())
+            .anyMatch(edge -> levels[tails.getInt(edge)] == levels[heads.getInt(edge)]);
+    isSketch = false;
+    for (IntArrayList ends : List.of(tails, heads)) {
+      ends.clear();
+      ends.trim();
+    }
+    return hasTies;
+  }
+
+  private void close(Tabular.Graph graph) {
+    graph
+        .ends()
+        .ifPresent(
+            ends ->
+                add(
+                    nodeOf(ends.nodes().getLast()),
+                    nodeOf(ends.nodes().getFirst()),
+                    IntList.of(),
+                    IntList.of()));
+  }
+
+  private int nodeOf(Tabular.NodeExpr literals) {
+    return nodes.of(
+        new GraphNode(
+            literals.values().stream()
+                .map(
+                    it ->
+                        it instanceof Expr.StringLiteral text
+                            ? text.value()
+                            : Long.toString(((Expr.IntegerLiteral) it).value()))
+                .toList(),
+            literals.isTuple()));
+  }
+
+  private void addAll(Tabular.Graph graph) {
+    for (int at = 0; at < graph.generators().size(); at++) {
+      Expr.Aggregate generator = graph.generators().get(at);
       Tabular.NodeExpr tail = ((Tabular.Row) generator.body()).nodes().getFirst();
       Tabular.NodeExpr head = ((Tabular.Row) generator.body()).nodes().getLast();
       int width = tail.values().size();
-      if (BeforeProduct.of(generator).orElse(null) instanceof BeforeProduct product
-          && rows(product.tails()) * rows(product.heads()) > order.first(order.processes())) {
-        addAsPaths(product, tail, head);
+      Optional<BeforeProduct> product = BeforeProduct.of(generator);
+      if (at == zeros.size()) {
+        zeros.add(product.filter(this::isLarge).isPresent() ? newCopy() : NEVER);
+      }
+      if (zeros.getInt(at) != NEVER) {
+        addAsPaths(product.orElseThrow(), zeros.getInt(at), tail, head);
       } else {
         list(
             generator,
@@ -61,6 +158,19 @@ final class TimedEdges {
     scope.joins().list(generator, CutInterval.whole(order), scope.meter(), action);
   }
 
+  private boolean isLarge(BeforeProduct product) {
+    return rows(product.tails()) * rows(product.heads()) > order.first(order.processes());
+  }
+
+  /** A spare node for the start, each event and each tick. Returns that of event 0. */
+  private int newCopy() {
+    int zero = nodes.spare() + 1;
+    for (int event = 0; event < order.first(order.processes()); event++) {
+      nodes.spare();
+    }
+    return zero;
+  }
+
   private double rows(Expr.Aggregate generator) {
     long[] rows = new long[1];
     list(generator, _ -> rows[0]++);
@@ -68,17 +178,16 @@ final class TimedEdges {
   }
 
   /**
-   * Puts a copy of the run's order between the tails and the heads, with a spare node for the
-   * start, each event and each tick. A tail then reaches a head through it exactly if the product
-   * has that edge.
+   * Puts a copy of the run's order between the tails and the heads. A tail then reaches a head
+   * through it exactly if the product has that edge.
    */
-  private void addAsPaths(BeforeProduct product, Tabular.NodeExpr tail, Tabular.NodeExpr head) {
+  private void addAsPaths(
+      BeforeProduct product, int zero, Tabular.NodeExpr tail, Tabular.NodeExpr head) {
     int events = scope.run().events();
     int all = order.first(order.processes());
-    int zero = nodes.spare() + 1;
     IntList always = IntList.of();
     for (int event = 0; event < all; event++) {
-      int node = nodes.spare();
+      int node = zero + event;
       forEachJustBefore(event, earlier -> add(zero + earlier, node, always, always));
       int tick = event < events ? events + order.firstTickAfter(event) - 1 : all;
       if (tick < all) {
@@ -117,8 +226,19 @@ final class TimedEdges {
     }
   }
 
-  /** Returns the last edge of the chain. */
-  int add(int tail, int head, IntList needed, IntList excluded) {
+  private void add(int tail, int head, IntList needed, IntList excluded) {
+    if (isSketch) {
+      tails.add(tail);
+      heads.add(head);
+    } else if (levels == null || levels[tail] == levels[head]) {
+      addChain(tail, head, needed, excluded);
+    }
+    if (count() > (isSketch ? CheckerLimits.SKETCHED_EDGES : CheckerLimits.MOST_ROWS)) {
+      throw new CheckerLimitReached("the graph has too many edges for the checker");
+    }
+  }
+
+  private void addChain(int tail, int head, IntList needed, IntList excluded) {
     int length = Math.max(1, Math.max(needed.size(), excluded.size()));
     for (int at = 0; at < length; at++) {
       tails.add(at == 0 ? tail : heads.topInt());
@@ -126,10 +246,6 @@ final class TimedEdges {
       births.add(at < needed.size() ? needed.getInt(at) : NEVER);
       deaths.add(at < excluded.size() ? excluded.getInt(at) : NEVER);
     }
-    if (count() > CheckerLimits.MOST_ROWS) {
-      throw new CheckerLimitReached("the graph has too many edges for the checker");
-    }
-    return count() - 1;
   }
 
   int count() {

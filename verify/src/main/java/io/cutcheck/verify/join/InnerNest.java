@@ -147,6 +147,9 @@ final class InnerNest extends LoopNest {
     long[] hints = filter.hints;
     int[] open = batch.members(slot);
     int[] owners = owners(batch);
+    if (fold == Fold.MIN || fold == Fold.MAX) {
+      addWhatIsCertain(batch);
+    }
     int count = 0;
     for (int row = 0; row < batch.size; row++) {
       long hint = Math.max(hints[row], values.hints[row]);
@@ -164,6 +167,20 @@ final class InnerNest extends LoopNest {
     context.charge(2L * batch.size);
     batch.keep(kept, count);
     return hints;
+  }
+
+  /**
+   * An extreme is at least as far out as the weakest value of a sure range, before that is halved.
+   */
+  private void addWhatIsCertain(RowBatch batch) {
+    int[] open = batch.members(slot);
+    int[] owners = owners(batch);
+    long[] weakest = fold == Fold.MAX ? values.low : values.high;
+    for (int row = 0; row < batch.size; row++) {
+      if (open[row] == 0) {
+        totals.add(owners[row], true, weakest[row], weakest[row], 1, SplitHint.NONE);
+      }
+    }
   }
 
   private boolean isOwn(int number) {

@@ -77,6 +77,18 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     list(formulas -> formulas.projectNames(clauses), true, box, meter, action);
   }
 
+  /** The bindings that the clauses have at the full cut, with the same values. */
+  public void listAtTheEnd(
+      List<Expr.Clause> clauses, HappenedBefore order, Meter meter, Consumer<YieldedRow> action) {
+    int[] full = CutInterval.whole(order).upper();
+    list(
+        formulas -> formulas.projectNames(clauses),
+        false,
+        new CutInterval(order, full, full),
+        meter,
+        action);
+  }
+
   private void list(
       Function<FormulaBuilder, Projection> source,
       boolean fixesMessages,

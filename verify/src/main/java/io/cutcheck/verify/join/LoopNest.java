@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * as its names are bound. Subclasses say what becomes of the cases that are left.
  */
 abstract class LoopNest {
-  private static final int MOST_REST = 12;
+
   private static final int MANY_CHANGES = 32;
 
   final BlockContext context;
@@ -55,8 +55,7 @@ abstract class LoopNest {
     this.context = context;
     this.compiler =
         new EvaluatorCompiler(
-            context,
-            it -> it instanceof Aggregate a ? new AggregateEvaluator(context, plan, a) : null);
+            context, it -> it instanceof Aggregate a ? evaluatorOf(a, plan) : null);
     this.slot = context.newSlot();
     List<JoinFormula> formulas = new ArrayList<>(new LinkedHashSet<>(block.neededConjuncts()));
     formulas.sort(Comparator.comparingInt(LoopNest::expense));
@@ -68,6 +67,11 @@ abstract class LoopNest {
     }
     formulas.forEach(formula -> conjuncts.add(new Conjunct(formula, 1 << conjuncts.size())));
     this.block = new Block(block.names(), formulas);
+  }
+
+  private Evaluator evaluatorOf(Aggregate aggregate, JoinPlan plan) {
+    return RankedMembers.of(compiler, aggregate)
+        .orElseGet(() -> new AggregateEvaluator(context, plan, aggregate));
   }
 
   private static int expense(JoinFormula conjunct) {
@@ -229,7 +233,7 @@ abstract class LoopNest {
     Sink sink = next;
     if (isOutermost() || !isLast) {
       List<Conjunct> dear = Lists.filter(ready, it -> it.formula().hasAggregate());
-      sink = isLast && !dear.isEmpty() ? firstLook(dear, sink) : filter(dear, sink);
+      sink = dear.isEmpty() ? sink : new OptionalFilter(context, newFilter(dear), isLast, sink);
       for (Name name : isOutermost() ? names : List.<Name>of()) {
         sink = Presence.assume(context, name, sink);
       }
@@ -242,24 +246,6 @@ abstract class LoopNest {
       }
     }
     return sink;
-  }
-
-  /**
-   * The last operator is about to test these again, with the order. So a look that drops few rows
-   * is followed by a rest.
-   */
-  private Sink firstLook(List<Conjunct> tests, Sink next) {
-    ConjunctFilter filter = newFilter(tests);
-    int[] rest = {0};
-    return Sink.of(
-        batch -> {
-          if (--rest[0] < 0) {
-            int size = batch.size;
-            filter.accept(batch);
-            rest[0] = 4 * batch.size > 3 * size ? MOST_REST : 0;
-          }
-        },
-        next);
   }
 
   /** Filters, and cuts ranges where a conjunct that is a single read changes its value. */

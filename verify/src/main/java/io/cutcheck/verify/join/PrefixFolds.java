@@ -47,7 +47,12 @@ final class PrefixFolds {
   private Block in(Block block, List<JoinFormula> given) {
     List<JoinFormula> all = Lists.concat(given, block.conjuncts());
     return new Block(
-        block.names(), Lists.flatMap(block.conjuncts(), it -> in(it, all).parts(Operator.AND)));
+        block.names(),
+        Lists.flatMap(block.conjuncts(), it -> withNotInside(in(it, all)).parts(Operator.AND)));
+  }
+
+  private static JoinFormula withNotInside(JoinFormula condition) {
+    return condition.negated().negated();
   }
 
   private JoinFormula in(JoinFormula formula, List<JoinFormula> given) {

@@ -48,21 +48,13 @@ final class PrefixTables {
       evaluate(process, state, Math.min(batch.capacity, totals.length - state));
       for (int row = 0; row < batch.size; row++) {
         if (test.low[row] != 0) {
-          total = isEmpty ? value.low[row] : folded(total, value.low[row]);
+          total = isEmpty ? value.low[row] : Totals.fold(fold, total, value.low[row]);
           isEmpty = false;
         }
         totals[state++] = total;
       }
     }
     return totals;
-  }
-
-  private long folded(long total, long next) {
-    return switch (fold) {
-      case SUM -> Math.addExact(total, next);
-      case MIN -> Math.min(total, next);
-      case MAX, ANY -> Math.max(total, next);
-    };
   }
 
   private void evaluate(int process, int first, int count) {

@@ -30,6 +30,9 @@ final class TableJoin implements Sink {
   /** With no more rows than this in any bucket, summaries would only repeat them. */
   private static final int UNSUMMARISED = 2;
 
+  /** The rows are put in order once cases have met each of them more often than this. */
+  private static final int FEW_MEETINGS = 2;
+
   private final LoopNest nest;
   private final BlockContext context;
   private final TableSpec spec;
@@ -60,7 +63,14 @@ final class TableJoin implements Sink {
   private Consumer<RowBatch> byValues;
   private Consumer<RowBatch> byOrder;
   private Consumer<RowBatch> byNest;
+  private Sink binding;
   private Sink toRows;
+
+  /** Null until the rows have been met often, and where it does not pay. */
+  private OrderedRows ordered;
+
+  private boolean hasTriedOrdering;
+  private long rowsMet;
 
   /** Ends an outermost nest, once it is known that no case can pass one of its joins. */
   static final class NoMatches extends RuntimeException {
@@ -159,7 +169,7 @@ final class TableJoin implements Sink {
     var restriction = List.of(new Conjunct(spec.access().restriction(), 0));
     Sink restricted =
         spec.access().restriction().equals(Constant.TRUE) ? next : nest.filter(restriction, next);
-    Sink binding = Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted);
+    binding = Sink.of(batch -> table.bind(batch, batch.members(zoneSlot)), restricted);
     // Buckets of one row each are numbered as the rows are.
     toRows = tree.largestBucket == 1 ? binding : opener(true, binding);
   }
@@ -194,6 +204,15 @@ final class TableJoin implements Sink {
 
   /** Drops the zones in which no row has a partner that could pass the next step's tests. */
   private Consumer<RowBatch> partnerFilter() {
+    if (!knowsPartners()) {
+      return _ -> {};
+    }
+    var zones = new EvaluatorCompiler(context, this::onZoneWithPartners);
+    return new ConjunctFilter(context, nest.slot, spec.testsAhead(ahead.spec), zones::compile);
+  }
+
+  /** Whether each row leads to just one bucket of the next step, or to none. */
+  private boolean knowsPartners() {
     if (ahead.table == null) {
       ahead.build();
     }
@@ -205,11 +224,12 @@ final class TableJoin implements Sink {
             isExact[0] &= probe.isExact(rows.size);
           }
         });
-    if (!isExact[0] || ahead.table.size() == 0) {
-      return _ -> {};
-    }
-    var zones = new EvaluatorCompiler(context, this::onZoneWithPartners);
-    return new ConjunctFilter(context, nest.slot, spec.testsAhead(ahead.spec), zones::compile);
+    return isExact[0] && ahead.table.size() > 0;
+  }
+
+  private Evaluator ofPartners(JoinFormula formula) {
+    return new PartnerBounds(
+        context, ahead.probes, ahead.table.index, ahead.zoneSlot, ahead.hull(formula));
   }
 
   private Evaluator onZoneWithPartners(JoinFormula formula) {
@@ -218,10 +238,7 @@ final class TableJoin implements Sink {
       return onZone(formula);
     }
     if (ahead.table.names.containsAll(names)) {
-      Supplier<Evaluator> ofRows =
-          () ->
-              new PartnerBounds(
-                  context, ahead.probes, ahead.table.index, ahead.zoneSlot, ahead.hull(formula));
+      Supplier<Evaluator> ofRows = () -> ofPartners(formula);
       return hulls.computeIfAbsent(
           formula, _ -> new Summary(context, ofRows, Summary.Rollup.HULL, table, tree, zoneSlot));
     }
@@ -234,16 +251,19 @@ final class TableJoin implements Sink {
     if (batch.size > 0 && tree.largestBucket > UNSUMMARISED) {
       byValues.accept(batch);
       if (tree.isRefined()) {
-        boolean ordered = batch.ordered;
-        batch.ordered = ordered || nest.isOutermost();
+        boolean wasOrdered = batch.ordered;
+        batch.ordered = wasOrdered || nest.isOutermost();
         byOrder.accept(batch);
-        batch.ordered = ordered;
+        batch.ordered = wasOrdered;
         if (ahead != null) {
           byPartners = byPartners == null ? partnerFilter() : byPartners;
           byPartners.accept(batch);
         }
       }
       byNest.accept(batch);
+      if (depth == 0) {
+        byRequirements(batch);
+      }
     }
     if (batch.size > 0) {
       tree.expect(batch.members(zoneSlot), batch.size);
@@ -254,6 +274,38 @@ final class TableJoin implements Sink {
         }
         toParts.get(depth).push(batch);
       }
+    }
+  }
+
+  /**
+   * Takes out the cases that {@link OrderedRows} can pair. For one requirement a summary does as
+   * much.
+   */
+  private void byRequirements(RowBatch batch) {
+    if (!hasTriedOrdering) {
+      int[] buckets = batch.members(zoneSlot);
+      for (int row = 0; row < batch.size; row++) {
+        rowsMet += tree.end(buckets[row]) - tree.first(buckets[row]) - 1;
+      }
+      if (rowsMet > (long) FEW_MEETINGS * table.size()) {
+        hasTriedOrdering = true;
+        var found =
+            new Requirements(
+                nest,
+                spec,
+                ahead != null && knowsPartners()
+                    ? new Requirements.Ahead(
+                        ahead.table.names, spec.testsAhead(ahead.spec), this::ofPartners)
+                    : Requirements.Ahead.NONE);
+        ordered =
+            found.cheap.size() + found.dear.size() < 2
+                ? null
+                : new OrderedRows(context, table, found, zoneSlot, binding);
+      }
+    }
+    if (ordered != null) {
+      ordered.take(batch);
+      ordered = ordered.pays() ? ordered : null;
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Set;
  * @param probes their other sides
  * @param settled the mask of the conjuncts that the scan or a match of those settles
  * @param onZones those that are tested on summaries
+ * @param withAggregates the conjuncts that have some, in the terms of the block
  * @param isLast whether no name of the nest is left to bind
  */
 record TableSpec(
@@ -36,8 +37,8 @@ record TableSpec(
     List<JoinFormula> probes,
     int settled,
     List<Conjunct> onZones,
+    List<JoinFormula> withAggregates,
     boolean isLast) {
-
   static TableSpec of(LoopNest nest, Access access, List<Conjunct> ready, boolean isLast) {
     List<Conjunct> conjuncts = new ArrayList<>();
     access.links().forEach(link -> conjuncts.add(new Conjunct(link, 0)));
@@ -77,7 +78,9 @@ record TableSpec(
                     || name instanceof Name.States it && it.isCurrent() && nest.canSplit(it))
         .flatMap(name -> Presence.of(name).stream())
         .forEach(present -> onZones.add(new Conjunct(present, 0)));
-    return new TableSpec(access, own, keys, probes, settled, onZones, isLast);
+    List<JoinFormula> dear =
+        Lists.filter(Lists.map(ready, Conjunct::formula), JoinFormula::hasAggregate);
+    return new TableSpec(access, own, keys, probes, settled, onZones, dear, isLast);
   }
 
   /**

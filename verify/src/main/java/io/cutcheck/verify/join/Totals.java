@@ -107,6 +107,15 @@ final class Totals {
     }
   }
 
+  /** Two members' values as one. */
+  static long fold(Fold fold, long one, long other) {
+    return switch (fold) {
+      case SUM -> Math.addExact(one, other);
+      case MIN -> Math.min(one, other);
+      case MAX, ANY -> Math.max(one, other);
+    };
+  }
+
   /** How many bindings of these names the row stands for: one for each state of a past range. */
   static long multiplicity(List<Name> names, RowBatch batch, int row) {
     long product = 1;

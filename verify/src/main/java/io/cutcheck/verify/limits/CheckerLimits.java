@@ -37,6 +37,9 @@ public final class CheckerLimits {
   /** The rows of one table of a join, at about 20 bytes each. */
   public static final int TABLE_ROWS = 30_000_000;
 
+  /** The members of one aggregate that are listed and ranked, at up to 50 bytes each. */
+  public static final int RANKED_MEMBERS = 5_000_000;
+
   /** The batches of cases that may wait to be halved. */
   public static final int WAITING_HALVES = 2_000;
 
@@ -101,6 +104,9 @@ public final class CheckerLimits {
 
   /** The edges of one graph, or the operations of one query, at about 40 bytes each. */
   public static final int MOST_ROWS = 18_000_000;
+
+  /** The edges of one graph of which only the ends are kept, at about 16 bytes each. */
+  public static final int SKETCHED_EDGES = 45_000_000;
 
   /** The bindings of a {@code for} that are kept, at about 250 bytes each. */
   public static final int MOST_BINDINGS = 1 << 20;

@@ -135,6 +135,31 @@ class JoinCheckerTest {
     forShape(RUNS / 10, seed -> RandomRuns.withHistory(seed, 2, 30), RandomNestedQueries::twoPairs);
   }
 
+  @Test
+  void findsAllRowsOfABand() {
+    forShape(
+        RUNS / 4,
+        seed ->
+            seed % 4 == 0
+                ? RandomRuns.withHistory(seed, 2, 70)
+                : RandomRuns.withHistory(seed, 3, 26),
+        RandomNestedQueries::band);
+  }
+
+  @Test
+  void looksNoFurtherThanTheNearestMember() {
+    forShape(
+        RUNS / 50,
+        seed -> RandomRuns.withHistory(seed, 2, 64),
+        RandomNestedQueries::nothingBetween);
+  }
+
+  @Test
+  void ranksTheMembersOfAnInnerJoin() {
+    forShape(
+        RUNS / 4, seed -> RandomRuns.withHistory(seed, 2, 16), RandomNestedQueries::rankAmongPairs);
+  }
+
   private static void forShape(
       int runs, LongFunction<RandomRun> source, Function<RandomNestedQueries, String> shape) {
     Set<Boolean> answers = new HashSet<>();

@@ -16,15 +16,6 @@ import java.util.Optional;
  * messages that a {@code for} binds.
  */
 public final class RunningAggregates {
-  /** A condition of the form {@code low < high}, or else {@code low <= high}. */
-  private record Inequality(Scalar low, Scalar high, boolean strict) {
-    Scalar of(Scalar left, Scalar right) {
-      return strict
-          ? Scalars.apply(ScalarOperator.LESS, left, right)
-          : Scalars.not(Scalars.apply(ScalarOperator.LESS, right, left));
-    }
-  }
-
   /** The conditions around the aggregate, which hold wherever its value matters. */
   private final List<Scalar> known;
 
@@ -83,11 +74,11 @@ public final class RunningAggregates {
     }
     List<StateTerm> process =
         onProcessOf(tiedTo(ties.getFirst(), StateTerm.of(name)).orElseThrow());
-    List<Inequality> inequalities = new ArrayList<>();
+    List<ScalarInequality> inequalities = new ArrayList<>();
     for (Scalar condition : reduce.conditions()) {
       if (!local.contains(condition)
           && tiedTo(condition, StateTerm.of(name)).filter(process::contains).isEmpty()) {
-        Optional<Inequality> inequality = inequalityOf(condition, name, process);
+        Optional<ScalarInequality> inequality = inequalityOf(condition, name, process);
         if (inequality.isEmpty()) {
           return Optional.empty();
         }
@@ -102,20 +93,20 @@ public final class RunningAggregates {
 
   /** One inequality says how far the members go. Without it, they go as far as the cut. */
   private static Optional<Scalar> bounded(
-      Scalar.Reduce members, List<Inequality> inequalities, List<StateTerm> process) {
+      Scalar.Reduce members, List<ScalarInequality> inequalities, List<StateTerm> process) {
     Scalar ownSeq = Scalars.seqOf(StateTerm.of(members.names().getFirst()));
-    for (Inequality bound : inequalities) {
-      if (bound.low.equals(ownSeq)
-          && bound.high instanceof Scalar.OfState(StateTerm last, var attribute, _)
+    for (ScalarInequality bound : inequalities) {
+      if (bound.low().equals(ownSeq)
+          && bound.high() instanceof Scalar.OfState(StateTerm last, var attribute, _)
           && attribute == Scalar.StateAttribute.SEQ
           && process.contains(last.base())
           && isInCut(last)) {
-        List<Inequality> others = Lists.filter(inequalities, it -> !it.equals(bound));
-        if (!bound.strict) {
+        List<ScalarInequality> others = Lists.filter(inequalities, it -> !it.equals(bound));
+        if (!bound.strict()) {
           return upTo(last, members, others);
         }
         // State 0 is its own predecessor, but has none before it.
-        Scalar hasPast = Scalars.apply(ScalarOperator.LESS, Scalar.Literal.FALSE, bound.high);
+        Scalar hasPast = Scalars.apply(ScalarOperator.LESS, Scalar.Literal.FALSE, bound.high());
         return upTo(last.previous(), members, others)
             .map(it -> Scalars.apply(ScalarOperator.IF, hasPast, it, Scalar.Literal.FALSE));
       }
@@ -132,7 +123,7 @@ public final class RunningAggregates {
   }
 
   private static Optional<Scalar> upTo(
-      StateTerm last, Scalar.Reduce members, List<Inequality> tests) {
+      StateTerm last, Scalar.Reduce members, List<ScalarInequality> tests) {
     Scalar whole = new Scalar.Running(last, members);
     if (tests.isEmpty()) {
       return Optional.of(whole);
@@ -140,8 +131,8 @@ public final class RunningAggregates {
     if (tests.size() > 1 || members.reduction() != Scalar.Reduction.EXISTS) {
       return Optional.empty();
     }
-    Inequality test = tests.getFirst();
-    boolean wantsLeast = Scalars.freeNames(test.low).contains(members.names().getFirst());
+    ScalarInequality test = tests.getFirst();
+    boolean wantsLeast = Scalars.freeNames(test.low()).contains(members.names().getFirst());
     Scalar best =
         new Scalar.Running(
             last,
@@ -149,14 +140,16 @@ public final class RunningAggregates {
                 wantsLeast ? Scalar.Reduction.MIN : Scalar.Reduction.MAX,
                 members.names(),
                 members.conditions(),
-                wantsLeast ? test.low : test.high));
+                wantsLeast ? test.low() : test.high()));
     return Optional.of(
         Scalars.and(
-            List.of(whole, wantsLeast ? test.of(best, test.high) : test.of(test.low, best))));
+            List.of(
+                whole,
+                wantsLeast ? test.between(best, test.high()) : test.between(test.low(), best))));
   }
 
   /** The condition as an inequality of which just one side reads the name, and reads only that. */
-  private static Optional<Inequality> inequalityOf(
+  private static Optional<ScalarInequality> inequalityOf(
       Scalar condition, BoundName name, List<StateTerm> process) {
     boolean negated = condition instanceof Scalar.Apply it && it.operator() == ScalarOperator.NOT;
     List<Scalar> sides =
@@ -173,7 +166,7 @@ public final class RunningAggregates {
       return Optional.empty();
     }
     List<Scalar> ascending = negated ? sides.reversed() : sides;
-    return Optional.of(new Inequality(ascending.getFirst(), ascending.getLast(), !negated));
+    return Optional.of(new ScalarInequality(ascending.getFirst(), ascending.getLast(), !negated));
   }
 
   /** Whether it is made only of operators, literals and attributes of the name's state. */

@@ -12,6 +12,7 @@ import java.util.Set;
  * How a join finds the members of one name or two, given the names that are bound before.
  *
  * @param zoneTests conditions on the table's names and on known ones, which a row must meet
+ * @param aggregateTests the conditions with aggregates that its names complete
  * @param guaranteed the conditions that every row which is found this way meets
  */
 record AccessPath(
@@ -19,6 +20,7 @@ record AccessPath(
     List<BoundName> binds,
     List<Link> links,
     List<Scalar> zoneTests,
+    List<Scalar> aggregateTests,
     Set<Scalar> guaranteed,
     Optional<Fallback> fallback) {
 
@@ -65,6 +67,12 @@ record AccessPath(
 
   AccessPath unless(Scalar when, AccessPath other) {
     return new AccessPath(
-        table, binds, links, zoneTests, guaranteed, Optional.of(new Fallback(when, other)));
+        table,
+        binds,
+        links,
+        zoneTests,
+        aggregateTests,
+        guaranteed,
+        Optional.of(new Fallback(when, other)));
   }
 }

@@ -137,6 +137,7 @@ final class AccessPaths {
     List<BoundName> stillUnbound = Lists.filter(unbound, it -> !binds.contains(it));
     List<AccessPath.Link> links = new ArrayList<>(implied);
     List<Scalar> zoneTests = new ArrayList<>();
+    List<Scalar> aggregateTests = new ArrayList<>();
     Set<Scalar> guaranteed = new HashSet<>();
     for (int i = 0; i < conditions.size(); i++) {
       Scalar condition = conditions.get(i);
@@ -150,7 +151,9 @@ final class AccessPaths {
           ? givesRange || table.compile(link.get().own()).isExact()
           : givesRange && table.meets(restated)) {
         guaranteed.add(condition);
-      } else if (link.isEmpty() && !Scalars.hasAggregate(condition) && !table.meets(restated)) {
+      } else if (Scalars.hasAggregate(condition)) {
+        aggregateTests.add(condition);
+      } else if (link.isEmpty() && !table.meets(restated)) {
         zoneTests.add(restated);
       }
     }
@@ -159,7 +162,8 @@ final class AccessPaths {
       zoneTests.add(
           Scalars.apply(ScalarOperator.EQUAL, own, Scalars.seqOf(entry.orElseThrow().state())));
     }
-    return new AccessPath(table, binds, links, zoneTests, guaranteed, Optional.empty());
+    return new AccessPath(
+        table, binds, links, zoneTests, aggregateTests, guaranteed, Optional.empty());
   }
 
   private static Optional<AccessPath.Link> linkOf(

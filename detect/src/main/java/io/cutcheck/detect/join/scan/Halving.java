@@ -8,6 +8,8 @@ import io.cutcheck.detect.limits.EngineLimits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
  * Splits cases until their conditions are decided and some values are single: branch and bound, a
@@ -72,11 +74,20 @@ final class Halving implements Stage {
   /** What the last test cost. */
   private long stepsPerRow = 1;
 
+  private Function<Batch, IntPredicate> needless = _ -> _ -> false;
+
   Halving(Scope scope, Goal goal, Sink sink) {
     this.context = scope.context;
     this.level = scope.level;
     this.goal = goal;
     this.sink = sink;
+  }
+
+  /**
+   * The function is shown each batch that has been tested, and says which rows to split no further.
+   */
+  void dropWhere(Function<Batch, IntPredicate> test) {
+    needless = test;
   }
 
   @Override
@@ -156,10 +167,11 @@ final class Halving implements Stage {
   private boolean keepOpenRows(Batch batch) {
     int openCount = 0;
     int closedCount = 0;
+    IntPredicate isNeedless = needless.apply(batch);
     for (int row = 0; row < batch.size(); row++) {
       if (isDecided(row)) {
         closed[closedCount++] = row;
-      } else {
+      } else if (!isNeedless.test(row)) {
         open[openCount++] = row;
       }
     }

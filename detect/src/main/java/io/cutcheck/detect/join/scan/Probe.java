@@ -11,12 +11,13 @@ import java.util.function.IntPredicate;
 
 /**
  * Pairs each case with the rows of a table that could match it: a hash join. Once pairing has
- * proved costly, a case first meets the summary of its whole bucket, and a large bucket that is met
- * often gets a {@link ZoneMap}.
+ * proved costly, a case first meets the summary of its whole bucket, and then tries a {@link
+ * BandScan}. A large bucket that is still met often gets a {@link ZoneMap}.
  */
 final class Probe implements Stage {
   private static final int LARGE_BUCKET = 16;
   private static final int PROBES_BEFORE_ZONES = 3;
+  private static final int MEETINGS_BEFORE_BANDS = 2;
 
   /** Summaries are made once the pairs are more than one in so many of the table's rows. */
   private static final int ROWS_PER_PAIR = 8;
@@ -35,9 +36,16 @@ final class Probe implements Stage {
   private HashIndex index;
 
   private ZoneFilter summaries;
+  private RowValues rowValues;
   private ZoneScan zones;
   private byte[] probesOfBucket;
   private long pairs;
+
+  /** Null before it has been tried, and where it is of no use. */
+  private BandScan bands;
+
+  private boolean triedBands;
+  private long rowsMet;
 
   private final Batch found = new Batch();
   private final int[] selected = new int[Batch.CAPACITY];
@@ -138,7 +146,7 @@ final class Probe implements Stage {
     if (count > 0 && isWorthSummaries(batch)) {
       count = dropBySummaries(batch, count);
     }
-    pair(batch, count);
+    pair(batch, pairByBands(batch, count));
   }
 
   private int dropAbsent(int count) {
@@ -179,6 +187,19 @@ final class Probe implements Stage {
     return kept;
   }
 
+  /** Returns how many cases are left. Sorting pays once the rows have been met a few times each. */
+  private int pairByBands(Batch batch, int count) {
+    for (int i = 0; i < count; i++) {
+      rowsMet += index.sizeOf(buckets[i]) - 1;
+    }
+    if (!triedBands && rowsMet > (long) MEETINGS_BEFORE_BANDS * table.size()) {
+      triedBands = true;
+      bands = BandScan.of(scope, nest, path, rowValues(), index, pairing).orElse(null);
+    }
+    bands = bands != null && bands.isUseful() ? bands : null;
+    return bands == null || count == 0 ? count : bands.scan(batch, selected, buckets, count);
+  }
+
   private void pair(Batch batch, int count) {
     int hot = 0;
     for (int i = 0; i < count; i++) {
@@ -191,10 +212,17 @@ final class Probe implements Stage {
       }
     }
     if (hot > 0) {
-      zones = zones != null ? zones : new ZoneScan(scope, nest, path, index, pairing, lookahead);
+      zones = zones != null ? zones : new ZoneScan(scope, nest, rowValues(), index, pairing);
       zones.scan(batch, selected, buckets, hot);
     }
     pairing.flush(batch);
+  }
+
+  private RowValues rowValues() {
+    if (rowValues == null) {
+      rowValues = new RowValues(path, lookahead);
+    }
+    return rowValues;
   }
 
   private boolean isProbedOften(int bucket) {

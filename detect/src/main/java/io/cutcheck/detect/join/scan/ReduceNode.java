@@ -12,6 +12,7 @@ import io.cutcheck.query.Lists;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * An aggregate inside a condition. Its members come from a pipeline like the join's own, in which
@@ -72,6 +73,9 @@ final class ReduceNode extends Node implements Nest {
             scope,
             new Halving.Goal(_ -> {}, conditions, true, List.of(body), Halving.PARTS),
             this::fold);
+    if (reduction == Scalar.Reduction.MIN || reduction == Scalar.Reduction.MAX) {
+      halving.dropWhere(this::outdone);
+    }
     this.pipeline = loops.asAggregate(this, ownRanges.length == 0 ? halving::pushWhole : halving);
     this.overWholeZones =
         Optional.of(reduce)
@@ -90,6 +94,9 @@ final class ReduceNode extends Node implements Nest {
     Map<Scalar, Long> constants = outer.context.constants;
     if (!constants.containsKey(reduce)) {
       Scalar.Reduce needed = reduce.withoutIdleProcesses();
+      if (SortedAggregate.of(needed, outer).orElse(null) instanceof Node sorted) {
+        return sorted;
+      }
       ReduceNode node = new ReduceNode(needed, outer);
       if (!Scalars.freeNames(reduce).isEmpty()) {
         return node.hasManyMembers && outer.context.bounds.isSingleCut()
@@ -186,6 +193,23 @@ final class ReduceNode extends Node implements Nest {
     if (proposing) {
       proposeFor(members, rows, count);
     }
+  }
+
+  /**
+   * Whether no state of a range that has just been tested can be more extreme than a sure member.
+   * The ranges of the batch that are sure count as such, so of a value that only rises just the
+   * last is split.
+   */
+  private IntPredicate outdone(Batch members) {
+    int[] parents = members.column(parentSlot);
+    boolean greatest = reduction == Scalar.Reduction.MAX;
+    for (int row = 0; row < members.size(); row++) {
+      if (conditions.sure[row] != 0) {
+        long certain = greatest ? body.low[row] : body.high[row];
+        totals.add(parents[row], true, certain, certain, 1);
+      }
+    }
+    return row -> totals.ignores(parents[row], body.low[row], body.high[row]);
   }
 
   private void proposeFor(Batch members, int[] rows, int count) {

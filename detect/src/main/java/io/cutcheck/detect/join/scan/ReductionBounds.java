@@ -77,6 +77,12 @@ final class ReductionBounds {
     unknown[row] = true;
   }
 
+  /** For a minimum or a maximum: whether a member in this interval can't change it. */
+  boolean ignores(int row, long min, long max) {
+    return hasSureMember[row]
+        && (reduction == Scalar.Reduction.MIN ? min >= guaranteed[row] : max <= guaranteed[row]);
+  }
+
   boolean mayHaveMember(int row) {
     return high[row] == 1;
   }

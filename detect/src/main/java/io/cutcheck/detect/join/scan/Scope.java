@@ -213,7 +213,8 @@ final class Scope {
             part ->
                 part instanceof Scalar.OfState(_, Scalar.StateAttribute attribute, _)
                     && (attribute == Scalar.StateAttribute.SEQ
-                        || attribute == Scalar.StateAttribute.TS));
+                        || attribute == Scalar.StateAttribute.TS
+                        || attribute == Scalar.StateAttribute.LAST_TICK));
   }
 
   private Node attribute(Scalar.OfState read) {

@@ -1,6 +1,5 @@
 package io.cutcheck.detect.join.scan;
 
-import io.cutcheck.detect.join.algebra.BoundName;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.Scalar.StateAttribute;
 import io.cutcheck.detect.join.algebra.ScalarOperator;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * A join's conditions, restated for many rows of a table at once: each part that reads only the row
@@ -86,34 +84,22 @@ final class ZoneFilter {
   private final Node test;
   private final int cost;
 
-  /** Null unless it looks ahead. */
-  private final Table partners;
-
-  private final Function<Scalar, Node> ofPartners;
-  private final List<BoundName> unknownNames;
+  private final RowValues values;
   private int[] caseOfRow;
   private int[] zones;
   private int zoneCount;
 
   ZoneFilter(Scope outer, AccessPath path) {
-    this(outer, path, false, Optional.empty());
+    this(outer, new RowValues(path, Optional.empty()), false);
   }
 
   /** Only if it {@code confirms} does it take any trouble over {@link #admitsAll}. */
-  ZoneFilter(Scope outer, AccessPath path, boolean confirms, Optional<Lookahead> lookahead) {
-    this.ofPartners = lookahead.flatMap(Lookahead::hulls).orElse(null);
-    if (ofPartners == null) {
-      this.partners = null;
-      this.tests = path.zoneTests();
-      this.unknownNames = path.unknownNames();
-    } else {
-      this.partners = lookahead.orElseThrow().partners().table();
-      this.tests = Lists.concat(path.zoneTests(), lookahead.orElseThrow().tests());
-      this.unknownNames = Lists.concat(path.unknownNames(), partners.names());
-    }
+  ZoneFilter(Scope outer, RowValues values, boolean confirms) {
+    this.values = values;
+    this.tests = values.tests;
     this.confirms = confirms || Lists.any(tests, ZoneFilter::deniesOrder);
     this.outer = outer;
-    this.table = path.table();
+    this.table = values.table;
     this.test = compile(Scalars.and(tests), null);
     this.cost = Scope.costOf(Scalars.and(tests));
   }
@@ -193,15 +179,15 @@ final class ZoneFilter {
     if (scalar instanceof Scalar.Literal) {
       return outer.compile(scalar);
     }
-    if (cases == null && JoinOrder.isKnown(scalar, unknownNames)) {
+    if (cases == null && values.isOfCase(scalar)) {
       ofCases.add(outer.compile(scalar));
       return new Known(ofCases.getLast());
     }
     if (table.determines(scalar)) {
       return summaryOf(scalar, table);
     }
-    if (partners != null && partners.determines(scalar)) {
-      return summaries.computeIfAbsent(scalar, _ -> new Summary(ofPartners.apply(scalar)));
+    if (values.isOfPartners(scalar)) {
+      return summaries.computeIfAbsent(scalar, _ -> new Summary(values.compile(scalar)));
     }
     if (cases != null && cases.determines(scalar)) {
       return summaryOf(scalar, cases);

@@ -3,7 +3,6 @@ package io.cutcheck.detect.join.scan;
 import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
-import java.util.Optional;
 
 /**
  * Takes a batch of cases through the {@link ZoneMap}s of their buckets. Each case has a place of
@@ -38,18 +37,12 @@ final class ZoneScan {
   private int activeCount;
   private final int[] scratch = new int[Batch.CAPACITY];
 
-  ZoneScan(
-      Scope scope,
-      Nest nest,
-      AccessPath path,
-      HashIndex index,
-      Pairing pairing,
-      Optional<Lookahead> lookahead) {
+  ZoneScan(Scope scope, Nest nest, RowValues values, HashIndex index, Pairing pairing) {
     this.bounds = scope.context.bounds;
     this.nest = nest;
-    this.table = path.table();
+    this.table = values.table;
     this.index = index;
-    this.filter = new ZoneFilter(scope, path, nest.overWholeZones().isPresent(), lookahead);
+    this.filter = new ZoneFilter(scope, values, nest.overWholeZones().isPresent());
     this.pairing = pairing;
     this.maps = new ZoneMap[index.bucketCount()];
     this.totals = new ZoneTotals[maps.length];

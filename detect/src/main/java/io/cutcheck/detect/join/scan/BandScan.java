@@ -1,0 +1,131 @@
+package io.cutcheck.detect.join.scan;
+
+import io.cutcheck.detect.join.algebra.Scalar;
+import io.cutcheck.detect.join.algebra.ScalarInequality;
+import io.cutcheck.detect.join.interval.Batch;
+import io.cutcheck.query.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Pairs each case with the rows of its bucket that reach all its {@link Threshold}s, if {@link
+ * SortedBuckets} puts those in a short band: a band join (DeWitt, Naughton and Schneider 1991). So
+ * one key's rows are ordered once, and a case costs a binary search. A case with a long band is
+ * left to the zones, and if most have one, it stops trying.
+ */
+final class BandScan {
+  private static final int STEPS_PER_ROW = 8;
+  private static final int STEPS_PER_THRESHOLD = 4;
+  private static final int LEAST_TRIED = 4 * Batch.CAPACITY;
+
+  private final Scope scope;
+  private final Nest nest;
+  private final HashIndex index;
+  private final Pairing pairing;
+  private final SortedBuckets sorted;
+
+  /** Those with aggregates come last, and only a case that needs them asks for them. */
+  private final List<Threshold> thresholds;
+
+  private final int cheap;
+  private final long[][] needed;
+  private final Batch cases = new Batch();
+  private final int[] someRows = new int[Batch.CAPACITY];
+  private long tried;
+  private long missed;
+
+  private BandScan(
+      Scope scope,
+      Nest nest,
+      HashIndex index,
+      Pairing pairing,
+      List<Threshold> thresholds,
+      int cheap) {
+    this.scope = scope;
+    this.nest = nest;
+    this.index = index;
+    this.pairing = pairing;
+    this.thresholds = thresholds;
+    this.cheap = cheap;
+    this.needed = new long[thresholds.size()][Batch.CAPACITY];
+    long[][] numbers = thresholds.stream().map(Threshold::ofRows).toArray(long[][]::new);
+    scope.context.meter.charge((long) (STEPS_PER_ROW + numbers.length) * numbers[0].length);
+    this.sorted = new SortedBuckets(index, numbers);
+  }
+
+  /** Nothing with fewer than two thresholds, since a bucket's summary tests one as well. */
+  static Optional<BandScan> of(
+      Scope scope, Nest nest, AccessPath path, RowValues rows, HashIndex index, Pairing pairing) {
+    List<Threshold> times = TimeThreshold.of(path);
+    List<Threshold> values =
+        thresholdsOf(Lists.flatMap(rows.tests, ScalarInequality::impliedBy), scope, rows);
+    // Rows that come and go are best told apart by their times.
+    List<Threshold> all =
+        new ArrayList<>(
+            times.size() > 1 ? Lists.concat(times, values) : Lists.concat(values, times));
+    int cheap = all.size();
+    for (Scalar condition : path.aggregateTests()) {
+      List<ScalarInequality> nearest =
+          ScalarInequality.ofNearestMember(condition, path.binds()).stream().toList();
+      all.addAll(thresholdsOf(nearest, scope, rows));
+    }
+    return all.size() < 2
+        ? Optional.empty()
+        : Optional.of(new BandScan(scope, nest, index, pairing, all, cheap));
+  }
+
+  private static List<Threshold> thresholdsOf(
+      List<ScalarInequality> tests, Scope scope, RowValues rows) {
+    return tests.stream().flatMap(it -> ValueThreshold.of(it, scope, rows).stream()).toList();
+  }
+
+  boolean isUseful() {
+    return tried < LEAST_TRIED || 4 * missed < 3 * tried;
+  }
+
+  /** Leaves in the arrays the cases that it has not paired, and returns how many those are. */
+  int scan(Batch batch, int[] rows, int[] buckets, int count) {
+    int left = scan(batch, rows, buckets, count, cheap);
+    if (left > 0 && cheap < thresholds.size()) {
+      left = scan(batch, rows, buckets, left, thresholds.size());
+    }
+    tried += count;
+    missed += left;
+    return left;
+  }
+
+  private int scan(Batch batch, int[] rows, int[] buckets, int count, int used) {
+    if (used == 0) {
+      return count;
+    }
+    cases.copy(batch, rows, count);
+    for (int i = 0; i < count; i++) {
+      someRows[i] = index.rows[index.start(buckets[i])];
+    }
+    for (int at = 0; at < used; at++) {
+      thresholds.get(at).ofCases(cases, someRows, needed[at]);
+    }
+    scope.context.meter.charge((long) STEPS_PER_THRESHOLD * used * count);
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int width = sorted.findBand(buckets[i], needed, used, i);
+      if (width > SortedBuckets.WIDEST_BAND) {
+        rows[left] = rows[i];
+        buckets[left++] = buckets[i];
+      } else if (width > 0) {
+        pair(batch, rows[i], sorted.passing(needed, used, i));
+      }
+    }
+    return left;
+  }
+
+  private void pair(Batch batch, int row, long passing) {
+    for (long bits = passing; bits != 0; bits &= bits - 1) {
+      if (pairing.add(batch, row, sorted.rowAt(Long.numberOfTrailingZeros(bits)))
+          && nest.isSettled(batch, row)) {
+        return;
+      }
+    }
+  }
+}
