@@ -92,7 +92,8 @@ public record ReportVerifier(
       if (mayBeStored) {
         tellOfUnreadLogs(source, findings);
       }
-      LogAudit.confirm(trace, logs);
+      boolean hadColumnLogs = !(result instanceof Report it && it.engine().matches("[0-3]\\..*"));
+      LogAudit.confirm(trace, logs, hadColumnLogs);
       switch (result) {
         case Report report -> verify(report, trace, findings);
         case Rejection rejection -> findings.accept(REPORT, ofSoundLogs(rejection, trace));

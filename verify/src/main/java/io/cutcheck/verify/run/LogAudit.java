@@ -26,6 +26,7 @@ public final class LogAudit implements LogFiles.LogReader {
   private static final Pattern ZERO = Pattern.compile("-?[0.]+([eE].*)?");
 
   private final Trace trace;
+  private final boolean withColumnLogs;
   private final Run run;
   private final ValueAudit values;
   private final BitSet logsRead = new BitSet();
@@ -35,14 +36,23 @@ public final class LogAudit implements LogFiles.LogReader {
   private int state;
   private long lastTimestamp;
 
-  private LogAudit(Trace trace) {
+  private LogAudit(Trace trace, boolean withColumnLogs) {
+    this.withColumnLogs = withColumnLogs;
     this.trace = trace;
     this.run = new Run(trace);
     this.values = new ValueAudit(trace, run);
   }
 
   public static void confirm(Trace trace, Path folderOrTar) throws IOException, MisreadLogs {
-    var audit = new LogAudit(trace);
+    confirm(trace, folderOrTar, true);
+  }
+
+  /**
+   * @param withColumnLogs false for a run of before 4.0, in which a {@code .cut} file was no log
+   */
+  public static void confirm(Trace trace, Path folderOrTar, boolean withColumnLogs)
+      throws IOException, MisreadLogs {
+    var audit = new LogAudit(trace, withColumnLogs);
     LogFiles.read(folderOrTar, audit);
     audit.requireOfRun(audit.logsRead.cardinality() == audit.run.processes(), "the processes");
     audit.requireOfRun(audit.values.hasNothingMore(), "fields or keys");
@@ -52,6 +62,11 @@ public final class LogAudit implements LogFiles.LogReader {
     audit.requireOfRun(
         trace.timestamps().firstIncomparable() >= 0 || indexes.agreesOnTimestampRanks(),
         "the order of timestamps");
+  }
+
+  @Override
+  public boolean takesColumnLogs() {
+    return withColumnLogs;
   }
 
   @Override

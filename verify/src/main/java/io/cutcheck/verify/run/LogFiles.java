@@ -49,6 +49,10 @@ final class LogFiles {
 
   /** Is shown each log, in no order. */
   interface LogReader {
+    default boolean takesColumnLogs() {
+      return true;
+    }
+
     void startLog(String process) throws MisreadLogs;
 
     /** A {@code ts} comes as the text of its number, which loses no digit. */
@@ -177,12 +181,13 @@ final class LogFiles {
   private static void readLog(String file, InputStream content, LogReader reader)
       throws IOException, MisreadLogs {
     InputStream raw = new UnclosedStream(content);
-    if (isAppleDouble(file, raw)) {
+    boolean isColumnLog = LOG.matcher(file).replaceFirst("$3").startsWith("cut");
+    if (isColumnLog && !reader.takesColumnLogs() || isAppleDouble(file, raw)) {
       return;
     }
     try (InputStream in = decompressed(raw, file)) {
       reader.startLog(LOG.matcher(file).replaceFirst("$2"));
-      if (LOG.matcher(file).replaceFirst("$3").startsWith("cut")) {
+      if (isColumnLog) {
         ColumnLogLines.read(in, reader);
       } else {
         readJson(in, reader);
