@@ -1,10 +1,12 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.generate.Damage;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
+import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -89,13 +91,23 @@ final class GenerateCommand implements Callable<Integer> {
       description = "Compress the logs. Default: above 100000 events.")
   private Boolean compress;
 
+  @Option(
+      names = "--encoding",
+      paramLabel = "jsonl|columns",
+      description = "How the logs are written. Default: jsonl.")
+  private ConvertCommand.Encoding encoding = ConvertCommand.Encoding.JSONL;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, RejectedRun {
     if (shape != Shape.HOT && (needle && !shape.isService() || cuts != null)) {
       throw new UsageError("--cuts and --needle go with --shape hot; --needle also with a service");
     }
     if (keys != null && !shape.isService()) {
       throw new UsageError("--keys goes with a service, such as --shape primary");
+    }
+    boolean asColumns = encoding == ConvertCommand.Encoding.COLUMNS;
+    if (asColumns && damage != null) {
+      throw new UsageError("--broken goes with --encoding jsonl");
     }
     boolean asTar = out.toString().endsWith(".tar");
     if (!asTar) {
@@ -106,6 +118,11 @@ final class GenerateCommand implements Callable<Integer> {
       run = Generator.generate(recipe());
     } catch (IllegalArgumentException e) {
       throw new UsageError("generate: " + e.getMessage());
+    }
+    if (asColumns) {
+      run =
+          new GeneratedRun(
+              run.recipe(), Conversions.toColumns(run.logs()), run.queries(), run.cuts());
     }
     Path written = asTar ? run.writeTar(out) : run.writeTo(out);
     spec.commandLine().getErr().printf("%s: %d processes, %d events%n", written, processes, events);

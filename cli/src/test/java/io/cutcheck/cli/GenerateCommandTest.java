@@ -20,6 +20,22 @@ class GenerateCommandTest {
   @TempDir private Path scratch;
 
   @ParameterizedTest
+  @ValueSource(strings = {"payments", "sharded", "transactions"})
+  void runsOfColumnLogsGetTheirPlantedTruth(String shape) throws Exception {
+    boolean isPlain = shape.equals("sharded");
+    Path run = scratch.resolve(shape);
+    String zstd = isPlain ? "--no-zstd" : "--zstd";
+    assertThat(
+            cutcheck("generate", "--shape", shape, "--encoding=columns", zstd, "--out", run).exit())
+        .isZero();
+
+    assertThat(run.toFile().list())
+        .contains(isPlain ? "n0.cut" : "n0.cut.zst")
+        .noneMatch(name -> name.contains(".jsonl"));
+    assertGetsItsTruth(run);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"payments", "lopsided", "chain", "silent", "flood"})
   void runsTooLargeForBruteForceGetTheirPlantedTruth(String shape) throws Exception {
     for (int seed = 1; seed <= 6; seed++) {

@@ -6,8 +6,17 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.SameEvents;
 import io.cutcheck.trace.ToColumns;
 import io.cutcheck.trace.ToJson;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 
 /** Turns a run's logs from one encoding into the other, which loses only their spelling. */
 public final class Conversions {
@@ -20,6 +29,21 @@ public final class Conversions {
   public static RunSource toColumns(RunSource run, Limits limits, int threads)
       throws IOException, RejectedRun {
     return ToColumns.convert(run, limits, threads, LibraryEncoder::new);
+  }
+
+  /** For logs in memory, which are given and returned as each file's bytes by its name. */
+  public static SortedMap<String, byte[]> toColumns(Map<String, byte[]> logs)
+      throws IOException, RejectedRun {
+    int threads = Runtime.getRuntime().availableProcessors();
+    var packed = new ByteArrayOutputStream();
+    Traces.writeTar(toColumns(RunSource.ofFiles("run", logs), WIDE, threads), packed);
+    SortedMap<String, byte[]> converted = new TreeMap<>();
+    try (var tar = new TarArchiveInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
+      while (tar.getNextEntry() instanceof TarArchiveEntry entry) {
+        converted.put(Path.of(entry.getName()).getFileName().toString(), tar.readAllBytes());
+      }
+    }
+    return converted;
   }
 
   /** The run with compressed column logs, or as it is unless that gets the very same report. */
