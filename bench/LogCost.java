@@ -32,8 +32,9 @@ long time(int threads, ObjIntConsumer<ProcessLog> event) throws Exception {
     }
     return (System.nanoTime() - start) / EVENTS;
   } finally {
-    Files.delete(folder.resolve("a.jsonl"));
-    Files.delete(folder.resolve("manifest.json"));
+    for (File file : folder.toFile().listFiles()) {
+      Files.delete(file.toPath());
+    }
     Files.delete(folder);
   }
 }

@@ -1,17 +1,17 @@
-"""What a log's writer leaves on the disk for those who come after it. The Java library agrees."""
+"""What a log's writer leaves on the disk for those who come after it. The other libraries agree."""
 
 import contextlib
 import os
 import re
 
-_MARK = ".lacks-an-event"
+_MARK = ".jsonl.lacks-an-event"  # In both encodings.
 _STRING_OR_BRACE = re.compile(rb'"(?:[^"\\]|\\.)*"?|[{}]', re.DOTALL)
 _unstarted = set()
 
 
 def mark_incomplete(log):
     """Leaves a file beside the log, which stops its run from being sealed, and for which cutcheck rejects it."""
-    mark = log.with_name(log.name + _MARK)
+    mark = log.with_name(log.stem + _MARK)
     try:
         mark.touch()
     except OSError:
@@ -22,7 +22,7 @@ def mark_incomplete(log):
 
 def pending_mark(log):
     """Such a file, for as long as an event waits to be written: the program may never get to it."""
-    return log.with_name(f"{log.stem} (interrupted).jsonl{_MARK}")
+    return log.with_name(f"{log.stem} (interrupted){_MARK}")
 
 
 def mark_unstarted(folder, name):
@@ -50,12 +50,12 @@ def _unstarted_mark(folder, name):
 
 
 def require_complete(log):
-    if log.with_name(log.name + _MARK).exists():
+    if log.with_name(log.stem + _MARK).exists():
         raise OSError(f"{log} lacks an event, since a call to log one has failed")
 
 
 def require_all_complete(folder):
-    for mark in folder.glob("*.jsonl" + _MARK):
+    for mark in folder.glob("*" + _MARK):
         require_complete(mark.with_suffix(""))
 
 

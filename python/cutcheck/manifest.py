@@ -12,7 +12,9 @@ import uuid
 from decimal import Decimal
 from pathlib import Path
 
-_LOG_OR_MARK = re.compile(r"[^.].*\.jsonl(|\.gz|\.zst|\.lacks-an-event)", re.DOTALL)
+from . import column_file
+
+_LOG_OR_MARK = re.compile(r"[^.].*\.(jsonl(|\.gz|\.zst|\.lacks-an-event)|cut(|\.zst|\.tape))", re.DOTALL)
 _LAST_LINE = re.compile(rb'(?:\A|\n)\{\s*"end"\s*:\s*(\d+)\s*}\s*\Z')
 _TAIL_BYTES = 128
 
@@ -46,13 +48,15 @@ def seal_if_all_ended(folder: Path) -> None:
 
 def _ends_in(folder: Path) -> dict[str, int] | None:
     """None if a log has not ended, lacks an event, or is compressed."""
+    logs = [log for log in folder.iterdir() if _LOG_OR_MARK.fullmatch(log.name)]
+    if not all(log.suffix in (".jsonl", ".cut") and log.is_file() for log in logs):
+        return None
     lengths = {}
-    for log in folder.iterdir():
-        if _LOG_OR_MARK.fullmatch(log.name):
-            end = _end_of(log) if log.suffix == ".jsonl" and log.is_file() else None
-            if end is None:
-                return None
-            lengths[log.stem] = end
+    for log in logs:
+        end = _end_of(log) if log.suffix == ".jsonl" else column_file.end_of(log)
+        if end is None:
+            return None
+        lengths[log.stem] = end
     return lengths
 
 

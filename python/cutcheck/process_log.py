@@ -1,24 +1,42 @@
 """The log of one process."""
 
+import atexit
 import collections
 import contextlib
 import copy
 import functools
 import inspect
-import json
 import os
 import re
+import sys
 import threading
 import time
 import uuid
+import weakref
 from pathlib import Path
 
-from .log_files import mark_incomplete, mark_unstarted, pending_mark, require_complete, unmark_unstarted, whole_lines
+from .column_output import ColumnOutput
+from .json_output import JsonOutput
+from .log_files import mark_incomplete, mark_unstarted, pending_mark, require_complete, unmark_unstarted
 from .manifest import seal_if_all_ended
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
-_encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
+_SUFFIXES = {"columns": ".cut", "jsonl": ".jsonl"}
+# Windows can't delete a file that is mapped, as a column log's tape is, and its words are little-endian.
+USUAL_ENCODING = "columns" if os.name == "posix" and sys.byteorder == "little" else "jsonl"
+_PATIENCE_AT_EXIT_SECONDS = 2
+_started_here = weakref.WeakKeyDictionary()  # Each log, and the id of the process that started it.
+
+
+@atexit.register
+def _flush_unclosed():
+    """The file of a log that was never closed may then be copied alone."""
+    for log, starter in list(_started_here.items()):
+        if starter == os.getpid() and not log._file.closed and log._lock.acquire(timeout=_PATIENCE_AT_EXIT_SECONDS):
+            with contextlib.suppress(OSError):  # Its tape still has the events.
+                log._file.flush()
+            log._lock.release()
 
 
 def _logs_an_event(method):
@@ -64,7 +82,7 @@ def starts_a_log(folder_of):
 class ProcessLog:
     """Writes one process's events, in one order whichever threads log them.
 
-    Each event is handed to the operating system before the call returns, so killing the process
+    Each event is in a file's pages before the call returns, so killing the process
     loses none. Log a change while you hold the lock that guards it. A value is an int, a bool, a
     str, an Enum, or a dict of those. The object may be passed to child processes, of which one at a
     time may write. If a call raises, the log takes no more events, and its run can't be sealed.
@@ -73,6 +91,7 @@ class ProcessLog:
     With resume=True an existing log goes on with an event labelled "restart", after which the
     state is the one given, except that the `durable` variables keep the values that they had.
     `clock` gives each event's ts; the default is milliseconds since 1970.
+    `encoding` is "columns" or "jsonl". A log that exists keeps its own.
     """
 
     # resume gains one log across a process's restarts (not measured). It is off so that the log of
@@ -80,18 +99,23 @@ class ProcessLog:
     # within its run. No journal entry covers it; journal/logging-libraries.md has the design of the
     # logs.
     @starts_a_log(lambda _log, /, folder=None, *_, **__: folder)
-    def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None):
+    def __init__(self, folder, name, state=None, *, resume=False, durable=(), clock=None, encoding=USUAL_ENCODING):
         folder = Path(folder).absolute()
         if not (isinstance(name, str) and _NAME.fullmatch(name)):
             mark_unstarted(folder, "a misnamed log")
             raise ValueError(f"{name!r} is no process name: it must match {_NAME.pattern}")
+        if encoding not in _SUFFIXES:
+            mark_unstarted(folder, name)
+            raise ValueError(f"{encoding!r} is no encoding of logs: it must be 'columns' or 'jsonl'")
         self.name = name
         self.clock = clock
-        self._path = folder / f"{name}.jsonl"
+        paths = (folder / f"{name}{suffix}" for suffix in _SUFFIXES.values())
+        self._path = next(filter(os.path.exists, paths), folder / f"{name}{_SUFFIXES[encoding]}")
         self._state = LoggedState()
         self._received = set()
         self._events = 0
-        self._size = 0
+        self._id_prefix = f"{name}#"
+        self._messages = 0
         self._ended = False
         self._failure = None
         self._lock = threading.RLock()
@@ -103,22 +127,22 @@ class ProcessLog:
         require_complete(self._path)
         try:
             self._path.touch(exist_ok=resume)
-            self._file = self._path.open("ab", buffering=0)
+            self._file = (ColumnOutput if self._path.suffix == ".cut" else JsonOutput)(self._path)
         except OSError:
             mark_unstarted(folder, name)
             raise
         unmark_unstarted(folder, name)
         self._start(state or {}, durable)
+        _started_here[self] = os.getpid()
 
     @_logs_an_event
     def _start(self, state, durable):
         self._initial = {key: scalar_or_map(key, value) for key, value in state.items()}
         self._catch_up()
         if self._ended:
-            self._size = self._path.read_bytes().rindex(b'{"end"')
-            self._file.truncate(self._size)
+            self._file.remove_end()
             self._ended = False
-        if self._size:
+        if self._file.size:
             self._reset("restart", durable)
         else:
             self._write({"init": self._initial})
@@ -135,7 +159,7 @@ class ProcessLog:
         send: messages, each (to, fields), or (to, fields, id) if your protocol has unique ids.
         """
         ids = dict.fromkeys([receive] if isinstance(receive, str) else receive)
-        if not all(id and isinstance(id, str) for id in ids):
+        if ids and not all(id and isinstance(id, str) for id in ids):
             raise ValueError(f"{self.name}: {receive!r} is no message id")
         with self._lock:
             if self._busy:  # It is written later, so its ids can't have its number.
@@ -172,26 +196,30 @@ class ProcessLog:
 
     def _append(self, label, ids, set, put, add, send, sent):
         self._catch_up()
-        seq = self._events + 1
-        before = {**self._state.values, **(set or {})} if add else {}
-        sums = {name: before.get(name, 0) + by for name, by in (add or {}).items()}
-        changes = self._state.changes({**(set or {}), **sums}, put or {})
-        messages = [_message(f"{self.name}#{seq}.{n}", *one) for n, one in enumerate(send)]
-        parts = {
-            "label": label and str(label),
-            "recv": [id for id in ids if id not in self._received],
-            "recv_again": [id for id in ids if id in self._received],
-            "set": changes,
-            "send": messages,
-        }
-        line = {key: part for key, part in parts.items() if part}
-        if line:
-            now = self.clock() if self.clock else time.time_ns() // 1_000_000
-            self._write({"seq": seq, **line, "ts": now})
-            self._events = seq
+        line = {"seq": self._events + 1}
+        if label:
+            line["label"] = str(label)
+        for id in ids:
+            line.setdefault("recv_again" if id in self._received else "recv", []).append(id)
+        if add:
+            before = collections.ChainMap(set or {}, self._state.values)
+            set = {**(set or {}), **{name: before.get(name, 0) + by for name, by in add.items()}}
+        if changes := self._state.changes(set or {}, put or {}):
+            line["set"] = changes
+        if messages := send and [_message(self._new_id, *one) for one in send]:
+            line["send"] = messages
+        if len(line) > 1:
+            line["ts"] = self.clock() if self.clock else time.time_ns() // 1_000_000
+            self._write(line)
+            self._events += 1
             self._state.apply(changes)
             self._received.update(ids)
-        sent.extend(message["id"] for message in messages)
+        if messages:
+            sent += [message["id"] for message in messages]
+
+    def _new_id(self):
+        self._messages += 1
+        return f"{self._id_prefix}{self._messages}"
 
     @_logs_an_event
     def set(self, /, **variables):
@@ -240,10 +268,8 @@ class ProcessLog:
             if self._failure:
                 raise OSError(f"{self._path} lacks an event") from self._failure
             require_complete(self._path)
-            if not (self._file.closed or self._ended) and self._path.stat().st_size == self._size:
-                self._write({"end": self._events})
-                if not self._run_has_ended:
-                    seal_if_all_ended(self._path.parent)
+            if not (self._file.closed or self._ended) and self._file.end(self._events) and not self._run_has_ended:
+                seal_if_all_ended(self._path.parent)
 
     def __enter__(self):
         return self
@@ -252,19 +278,16 @@ class ProcessLog:
         self.close()
 
     def __getstate__(self):
-        return {key: value for key, value in vars(self).items() if key not in ("_lock", "_file", "_steps")}
+        return {key: value for key, value in vars(self).items() if key not in ("_lock", "_steps")}
 
     def __setstate__(self, fields):
         vars(self).update(fields, _lock=threading.RLock(), _steps=collections.deque(), _busy=False, _deferred=False)
-        self._file = self._path.open("ab", buffering=0)
+        self._file = copy.copy(self._file)
 
     def _write(self, line):
         if self._failure or self._file.closed or self._ended:
             raise OSError(f"{self._path} is closed, or lacks an event") from self._failure
-        data = (_encode(line) + "\n").encode()
-        if self._file.write(data) != len(data):
-            raise OSError(f"{self._path}: only part of a line was written")
-        self._size += len(data)
+        self._file.write(line)
 
     def _abandon(self, failure):
         with self._lock:
@@ -274,26 +297,25 @@ class ProcessLog:
 
     def _catch_up(self):
         """Takes in what an earlier life of the process, or a copy of this object, has written."""
-        if self._failure or self._file.closed or os.fstat(self._file.fileno()).st_size == self._size:
+        if self._failure or self._file.closed or not self._file.is_behind():
             return
         require_complete(self._path)
-        for text in whole_lines(self._path, self._size):
-            line = json.loads(text)
+        self._ended = False
+        for line in self._file.catch_up():
             self._state.apply(line.get("init") or line.get("set") or {})
             self._received.update(line.get("recv", ()))
             self._events = line.get("seq", self._events)
             self._ended = "end" in line
-            self._size += len(text)
-            if not text.endswith(b"\n"):
-                self._size += self._file.write(b"\n")
+        if self._events:  # Whoever wrote them has used ids that this object does not know.
+            self._id_prefix, self._messages = f"{self.name}#{self._events + 1}.", 0
 
 
 def _fixed(default_id, to, fields=None, id=None):
     return to, dict(fields or {}), id or default_id
 
 
-def _message(default_id, to, fields=None, id=None):
-    message = {"id": id or default_id, "to": to.name if isinstance(to, ProcessLog) else to}
+def _message(new_id, to, fields=None, id=None):
+    message = {"id": id or new_id(), "to": to.name if isinstance(to, ProcessLog) else to}
     if fields:
         message["data"] = {name: scalar(name, value) for name, value in fields.items()}
     return message

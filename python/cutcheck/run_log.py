@@ -5,9 +5,10 @@ import re
 import threading
 from pathlib import Path
 
+from . import column_file
 from .log_files import require_all_complete, whole_lines
 from .manifest import write_manifest
-from .process_log import ProcessLog, starts_a_log
+from .process_log import USUAL_ENCODING, ProcessLog, starts_a_log
 
 _NO_EVENT = re.compile(rb'\s*(\{\s*"(init|end)"|$)')
 
@@ -16,12 +17,14 @@ class RunLog:
     """A run, with a log for each process. It belongs to the test or harness that starts the run.
 
     A program that is started separately opens its own log, with ProcessLog(run.folder, name).
+    `encoding` is that of the logs that this object starts: "columns" or "jsonl".
     """
 
-    def __init__(self, folder):
+    def __init__(self, folder, *, encoding=USUAL_ENCODING):
+        self._encoding = encoding
         self.folder = Path(folder).absolute()
         self.folder.mkdir(parents=True, exist_ok=True)
-        if any(self.folder.glob("*.jsonl*")):
+        if any(any(self.folder.glob(logs)) for logs in ("*.jsonl*", "*.cut", "*.cut.zst", "*.cut.tape")):
             raise FileExistsError(f"{folder} holds an earlier run; name a new folder")
         self._logs = {}
         self._lock = threading.Lock()
@@ -34,7 +37,7 @@ class RunLog:
             if state or name not in self._logs:
                 if self._closed:
                     raise OSError(f"the run in {self.folder} has ended")
-                self._logs[name] = ProcessLog(self.folder, name, state)
+                self._logs[name] = ProcessLog(self.folder, name, state, encoding=self._encoding)
             return self._logs[name]
 
     def close(self):
@@ -63,5 +66,6 @@ def seal(folder):
     an event. A manifest that is there keeps its tags and its skew, and no process or event that it counts is forgotten.
     """
     require_all_complete(Path(folder))
-    logs = Path(folder).glob("*.jsonl")
-    write_manifest(Path(folder), {log.stem: sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line)) for log in logs})
+    lengths = {log.stem: column_file.seal(log) for log in Path(folder).glob("[!.]*.cut")}
+    lengths.update({log.stem: sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line)) for log in Path(folder).glob("*.jsonl")})
+    write_manifest(Path(folder), lengths)

@@ -7,19 +7,19 @@ from collections.abc import Mapping
 
 def scalar(name, value):
     """Returns the value as a plain int, bool or str."""
+    if type(value) in (str, bool) or type(value) is int and -(2**63) <= value < 2**63:
+        return value
     if isinstance(value, enum.Enum):
         return value.name or str(value)  # Some sets of flags have no name.
-    if isinstance(value, bool):
-        return value
     if isinstance(value, (str, uuid.UUID)):
-        return str(value)
+        return "".join(str(value))  # Never a subclass.
     if isinstance(value, int) and -(2**63) <= value < 2**63:
         return int(value)
     raise TypeError(f"{name} is {value!r}; a log holds only 64-bit integers, booleans and strings")
 
 
 def scalar_or_map(name, value):
-    if isinstance(value, Mapping):
+    if type(value) not in (int, str, bool) and isinstance(value, Mapping):
         return {map_key(name, key): scalar(name, entry) for key, entry in value.items()}
     return scalar(name, value)
 
@@ -65,7 +65,9 @@ class LoggedState:
 
     def apply(self, changes):
         for name, value in changes.items():
-            if isinstance(value, dict):
+            if value is None:
+                self.values[name] = {}
+            elif isinstance(value, dict):
                 entries = self.values.setdefault(name, {})
                 for key, entry in value.items():
                     if entry is None:

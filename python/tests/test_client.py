@@ -55,12 +55,12 @@ def test_a_run_is_uploaded_checked_and_still_answered_after_its_node_dies(nodes,
     client.upload("r1", run.folder, suite="safety", batch="night")
     assert client.report("r1", "safety")["verdicts"][0]["witness"]["cut"] == {"a": 1, "b": 1}
 
-    (run.folder / "b.jsonl").unlink()
+    (run.folder / "b.cut").unlink()
     with pytest.raises(ClusterError) as refused:
         client.upload("r2", run.folder)
     assert refused.value.problem["rejected"][0]["code"] == "truncated"
 
-    (run.folder / "b.jsonl").symlink_to(tmp_path / "nowhere")
+    (run.folder / "b.cut").symlink_to(tmp_path / "nowhere")
     with pytest.raises(FileNotFoundError):
         client.upload("r3", run.folder, batch="unpacked")
     with pytest.raises(FileNotFoundError):
@@ -97,9 +97,17 @@ def test_a_file_that_may_hold_a_log_needs_a_manifest_or_a_pattern_unless_the_run
     (run.folder / "manifest.json").unlink()
     with pytest.raises(ClusterError, match="dumps/core.*--ignore GLOB"):
         client.upload("bare", run.folder)
-    client.upload("bare", run.folder, ignore=["./dumps/", "*.jsonl"])
+    client.upload("bare", run.folder, ignore=["./dumps/", "*.jsonl", "*.cut"])
     with pytest.warns(UserWarning, match="dumps/core"):
         client.upload("bare", run.folder)
+
+
+def test_a_log_that_was_never_closed_is_uploaded_with_the_events_on_its_tape(nodes, tmp_path):
+    RunLog(tmp_path / "run").process("a").set(leader=True)
+    client = Client([node["url"] for node in nodes])
+    client.upload("unclosed", tmp_path / "run", ignore=["*.tape"])
+    assert client.query("unclosed", 'definitely proc("a").leader')["status"] == "held"
+    assert (tmp_path / "run/a.cut.tape").exists()
 
 
 def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypatch):
@@ -107,7 +115,7 @@ def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypat
         run.process("a").set(leader=True)
     (run.folder / "dangling").symlink_to("nowhere")
     (run.folder / "latest").symlink_to(".")
-    (run.folder / "newest").symlink_to("a.jsonl")
+    (run.folder / "newest").symlink_to("a.cut")
     (run.folder / "all").symlink_to("..")
     client = Client([node["url"] for node in nodes])
     client.upload("r", run.folder)

@@ -8,14 +8,46 @@ import os
 import pickle
 import resource
 import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cutcheck import CheckFailed, ProcessLog, RunLog, check, seal
+import cutcheck
+from cutcheck import CheckFailed, ProcessLog, RunLog, check, checking, seal
 
 
-def test_only_changes_are_written(tmp_path):
+@pytest.fixture(autouse=True, params=[".cut", ".jsonl"])
+def suffix(request, monkeypatch):
+    """Every test runs with each encoding as the default."""
+    if request.param == ".jsonl":
+        for start in RunLog.__init__, ProcessLog.__init__.__wrapped__:
+            monkeypatch.setitem(start.__kwdefaults__, "encoding", "jsonl")
+    return request.param
+
+
+@pytest.fixture
+def text_of(suffix, tmp_path_factory):
+    """A log as the library writes it in JSON."""
+
+    def read(folder, name):
+        if suffix == ".jsonl":
+            return (folder / f"{name}.jsonl").read_text()
+        logs, out = tmp_path_factory.mktemp("logs"), tmp_path_factory.mktemp("json")
+        for file in folder.glob("*.cut*"):
+            (logs / file.name).write_bytes(file.read_bytes())
+        if (folder / "manifest.json").exists():
+            (logs / "manifest.json").write_bytes((folder / "manifest.json").read_bytes())
+        subprocess.run([checking.find_program(), "convert", logs, "--to", "jsonl", "--out", out], check=True)
+        lines = map(json.loads, (out / f"{name}.jsonl").read_text().splitlines())
+        keys = ("init", "end", "seq", "label", "recv", "recv_again", "set", "send", "ts")
+        return "".join(json.dumps({key: line[key] for key in keys if key in line}, separators=(",", ":")) + "\n" for line in lines)
+
+    return read
+
+
+def test_only_changes_are_written(tmp_path, text_of):
     with RunLog(tmp_path) as run:
         a = run.process("a", term=1)
         a.clock = lambda: 7
@@ -25,7 +57,7 @@ def test_only_changes_are_written(tmp_path):
         a.set(txn={2: "open"})
         a.event(add={"term": 2})
         a.crash("term")
-    assert (tmp_path / "a.jsonl").read_text().splitlines() == [
+    assert text_of(tmp_path, "a").splitlines() == [
         '{"init":{"term":1}}',
         '{"seq":1,"set":{"txn":{"1":"open"}},"ts":7}',
         '{"seq":2,"set":{"txn":{"2":"open"}},"ts":7}',
@@ -40,7 +72,7 @@ def test_only_changes_are_written(tmp_path):
         RunLog(tmp_path)
 
 
-def test_many_threads_get_one_order_and_a_lost_log_is_noticed(tmp_path):
+def test_many_threads_get_one_order_and_a_lost_log_is_noticed(tmp_path, suffix):
     def exchange(_):
         id = run.process("a").send("b", {"k": 1}, add={"sent": 1})
         run.process("b").receive(id)
@@ -49,7 +81,7 @@ def test_many_threads_get_one_order_and_a_lost_log_is_noticed(tmp_path):
     with RunLog(tmp_path) as run, ThreadPoolExecutor(8) as threads:
         list(threads.map(exchange, range(2000)))
     check(tmp_path, 'possibly proc("a").sent == 2000', expect="held")
-    (tmp_path / "b.jsonl").unlink()
+    (tmp_path / f"b{suffix}").unlink()
     with pytest.raises(CheckFailed, match="truncated"):
         check(tmp_path, 'possibly proc("a").sent < 0')
 
@@ -60,19 +92,20 @@ def lead_and_die(log, request):
 
 
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
-def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_method):
+def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_method, suffix, text_of):
     with RunLog(tmp_path) as run:
         request = run.process("b", leader=False).send("a")
         arguments = (run.process("a", leader=False), request)
         child = multiprocessing.get_context(start_method).Process(target=lead_and_die, args=arguments)
         child.start()
         child.join()
-    with (tmp_path / "a.jsonl").open("a") as torn:
-        torn.write('{"seq":2,"se')
+    if suffix == ".jsonl":  # The conformance cases tear column logs.
+        with (tmp_path / "a.jsonl").open("a") as torn:
+            torn.write('{"seq":2,"se')
     ProcessLog(tmp_path, "a", resume=True, durable=["term"]).close()
     ProcessLog(tmp_path, "a", resume=True).send("b", receive=request)
     seal(tmp_path)
-    assert '"label":"restart","set":{"leader":false}' in (tmp_path / "a.jsonl").read_text()
+    assert '"label":"restart","set":{"leader":false}' in text_of(tmp_path, "a")
     check(tmp_path, 'possibly proc("a").leader', expect="held")
 
 
@@ -83,7 +116,7 @@ def test_a_child_takes_a_log_over_is_killed_and_resumes_it(tmp_path, start_metho
     ({"txn": 1}, TypeError),
     ({"text": "\ud800"}, UnicodeEncodeError),
 ])
-def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, refused, error):
+def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, refused, error, text_of):
     run = RunLog(tmp_path)
     a = run.process("a", term=1, txn={})
     with pytest.raises(error):
@@ -91,7 +124,7 @@ def test_a_refused_event_is_not_written_and_its_run_is_never_sealed(tmp_path, re
     for sealing in run.close, lambda: seal(tmp_path):
         with pytest.raises(OSError, match="lacks an event"):
             sealing()
-    assert (tmp_path / "a.jsonl").read_text() == '{"init":{"term":1,"txn":{}}}\n'
+    assert text_of(tmp_path, "a") == '{"init":{"term":1,"txn":{}}}\n'
     assert not (tmp_path / "manifest.json").exists()
 
 
@@ -99,7 +132,7 @@ def write_to_a_full_disk(folder):
     with contextlib.suppress(OSError):
         b = ProcessLog(folder, "b")
         signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, ((folder / "b.jsonl").stat().st_size + 10, resource.RLIM_INFINITY))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (b._path.stat().st_size + 10, resource.RLIM_INFINITY))
         b.set(leader=True)
 
 
@@ -172,7 +205,7 @@ def test_sealing_forgets_nothing_that_a_manifest_says(tmp_path):
     assert json.loads(manifest.read_text()) == {"tags": {"seed": 7}, "processes": {"a": 5, "lost": 1, "b": 1}}
 
 
-def test_copies_of_a_log_take_turns_and_drop_no_change(tmp_path):
+def test_copies_of_a_log_take_turns_and_drop_no_change(tmp_path, text_of):
     with RunLog(tmp_path) as run:
         a = run.process("a", lease=True)
         copy = pickle.dumps(a)
@@ -180,7 +213,7 @@ def test_copies_of_a_log_take_turns_and_drop_no_change(tmp_path):
         pickle.loads(copy).set(lease=True)
         pickle.loads(copy).set(lease=False)
         a.set(lease=True)
-    lines = map(json.loads, (tmp_path / "a.jsonl").read_text().splitlines())
+    lines = map(json.loads, text_of(tmp_path, "a").splitlines())
     assert [(line["seq"], line["set"]["lease"]) for line in lines if "seq" in line] == [(1, False), (2, True), (3, False), (4, True)]
 
 
@@ -230,12 +263,12 @@ def test_nor_is_a_run_sealed_whose_log_found_no_file_descriptor(tmp_path):
         run.close()
 
 
-def test_a_program_may_resume_the_log_that_it_could_not_start(tmp_path):
+def test_a_program_may_resume_the_log_that_it_could_not_start(tmp_path, suffix):
     ProcessLog(tmp_path, "a").close()
     with pytest.raises(FileExistsError):
         ProcessLog(tmp_path, "a")
     ProcessLog(tmp_path, "a", resume=True).close()
-    assert sorted(os.listdir(tmp_path)) == ["a.jsonl", "manifest.json"]
+    assert sorted(os.listdir(tmp_path)) == [f"a{suffix}", "manifest.json"]
 
 
 def test_a_flag_without_a_name_does_not_remove_its_key(tmp_path):
@@ -250,12 +283,12 @@ def test_an_event_adds_to_what_it_sets(tmp_path):
     check(run.folder, "possibly any(p.credit == 105 for p in procs)", expect="held")
 
 
-@pytest.mark.parametrize("durable", ["log_term", iter(["log_term"])])
+@pytest.mark.parametrize("durable", [lambda: "log_term", lambda: iter(["log_term"])])
 def test_durable_names_are_whole_names_however_they_are_given(tmp_path, durable):
     state = {"term": 0, "log_term": 0}
     with ProcessLog(tmp_path, "a", state) as log:
         log.set(term=2, log_term=1)
-    ProcessLog(tmp_path, "a", state, resume=True, durable=durable).close()
+    ProcessLog(tmp_path, "a", state, resume=True, durable=durable()).close()
     check(tmp_path, "possibly any(p.term == 0 and p.log_term == 1 for p in procs)", expect="held", strict=False)
 
 
@@ -264,13 +297,13 @@ def test_a_crash_refuses_what_is_no_name(tmp_path):
         ProcessLog(tmp_path, "a", {"term": 0}).crash(("term",))
 
 
-def test_a_log_may_be_closed_before_its_run(tmp_path):
+def test_a_log_may_be_closed_before_its_run(tmp_path, suffix):
     with RunLog(tmp_path) as run, run.process("a", x=0) as a:
         a.set(x=1)
     a.close()
     with pytest.raises(OSError, match="closed"):
         a.set(x=2)
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["a.jsonl", "manifest.json"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == [f"a{suffix}", "manifest.json"]
 
 
 @pytest.mark.parametrize("closer", [lambda log: log, lambda log: pickle.loads(pickle.dumps(log))])
@@ -292,7 +325,7 @@ def interrupt_next_event(log, handler):
     log.clock = clock
 
 
-def test_a_handler_that_interrupts_an_event_logs_after_it(tmp_path):
+def test_a_handler_that_interrupts_an_event_logs_after_it(tmp_path, text_of):
     sent = []
     with RunLog(tmp_path) as run:
         a = run.process("a", x=0)
@@ -306,7 +339,39 @@ def test_a_handler_that_interrupts_an_event_logs_after_it(tmp_path):
 
         interrupt_next_event(a, handler)
         sent.insert(0, a.send("a", set={"x": 1}))
-    _, *events, end = map(json.loads, (tmp_path / "a.jsonl").read_text().splitlines())
+    _, *events, end = map(json.loads, text_of(tmp_path, "a").splitlines())
     assert [(event["seq"], event["set"]["x"]) for event in events] == [(1, 1), (2, 11), (3, 0)]
     assert [event["send"][0]["id"] for event in events[:2]] == sent != sent[::-1]
     assert end == {"end": 3}
+
+
+@pytest.mark.parametrize("times", [[1.5, -0.25, 2, 1799020800.1234567], [1e-7, 3, 1e22, 2**70, 0.1]])
+def test_a_clock_may_give_any_finite_number(tmp_path, times, text_of):
+    with RunLog(tmp_path) as run:
+        run.process("a").clock = iter(times).__next__
+        for _ in times:
+            run.process("a").event("tick")
+    assert [line["ts"] for line in map(json.loads, text_of(tmp_path, "a").splitlines()) if "ts" in line] == times
+
+
+def count_to(log, last):
+    for _ in range(last):
+        log.send("a", add={"n": 1})
+
+
+def test_forked_copies_take_turns_across_many_blocks(tmp_path):
+    with RunLog(tmp_path) as run:
+        for turn in range(6):
+            child = multiprocessing.get_context("fork").Process(target=count_to, args=(run.process("a"), 1000 * turn))
+            child.start()
+            child.join()
+            count_to(run.process("a"), 1000)
+    check(tmp_path, 'possibly proc("a").n == 21000 and count(true for e in events) == 21000', expect="held")
+
+
+def test_the_file_of_a_log_that_was_never_closed_is_whole_after_its_program_exits(tmp_path, suffix):
+    program = "import sys, cutcheck; log = cutcheck.ProcessLog(sys.argv[1], 'a', encoding=sys.argv[2]); log.set(x=1)"
+    encoding = "jsonl" if suffix == ".jsonl" else "columns"
+    subprocess.run([sys.executable, "-B", "-c", program, tmp_path, encoding], cwd=os.path.dirname(cutcheck.__path__[0]), check=True)
+    assert os.listdir(tmp_path) == [f"a{suffix}"]
+    check(tmp_path, 'possibly proc("a").x == 1', expect="held", strict=False)

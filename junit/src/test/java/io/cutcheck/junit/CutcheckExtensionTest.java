@@ -345,7 +345,7 @@ class CutcheckExtensionTest {
   void anInheritedNestedTestHasAFolderForEachSubclass() {
     run(Implementation.class);
 
-    assertThat(folder.resolve(Implementation.class.getName() + "$Handover/logs/run/a.jsonl"))
+    assertThat(folder.resolve(Implementation.class.getName() + "$Handover/logs/run/a.cut"))
         .exists();
   }
 

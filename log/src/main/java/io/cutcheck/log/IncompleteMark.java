@@ -8,10 +8,10 @@ import java.util.Iterator;
 
 /**
  * A file beside a log that lacks an event. It stops any program from sealing the run, and cutcheck
- * rejects the run. The Python library has the same.
+ * rejects the run. The other libraries have the same. Its name is the same in both encodings.
  */
 final class IncompleteMark {
-  private static final String SUFFIX = ".lacks-an-event";
+  private static final String SUFFIX = ".jsonl.lacks-an-event";
 
   private IncompleteMark() {}
 
@@ -40,8 +40,7 @@ final class IncompleteMark {
   }
 
   static void requireNoneIn(Path folder) throws IOException {
-    try (DirectoryStream<Path> marks =
-        Files.newDirectoryStream(folder, "*" + LogAppender.SUFFIX + SUFFIX)) {
+    try (DirectoryStream<Path> marks = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
       Iterator<Path> found = marks.iterator();
       if (found.hasNext()) {
         throw refusal(found.next());
@@ -50,7 +49,7 @@ final class IncompleteMark {
   }
 
   private static Path markOf(Path log) {
-    return log.resolveSibling(log.getFileName() + SUFFIX);
+    return log.resolveSibling(LogEncoding.processOf(log) + SUFFIX);
   }
 
   private static IllegalStateException refusal(Path mark) {

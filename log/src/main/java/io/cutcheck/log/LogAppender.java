@@ -1,35 +1,20 @@
 package io.cutcheck.log;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.Map;
 import java.util.Objects;
 
-/** Appends lines to a log file, with one system call each. */
+/** Appends to a log in either encoding, and keeps one that lacks an event from being ended. */
 final class LogAppender {
-  static final String SUFFIX = ".jsonl";
-
   private final Path path;
-
-  /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final FileOutputStream out;
-
+  private final LogOutput out;
   private final Object identity;
-  private final StringBuilder text = new StringBuilder();
   private Throwable failure;
-
-  /** That of the file after this writer's last line, or 0 if it is to be looked up. */
-  private long length;
-
-  private boolean marked;
+  private volatile boolean marked;
   private boolean closed;
   private boolean runHasEnded;
 
@@ -37,10 +22,13 @@ final class LogAppender {
     this.path = path;
     try {
       Files.createDirectories(path.toAbsolutePath().getParent());
-      if (!mayExist) {
+      if (!mayExist || !Files.exists(path)) {
         Files.createFile(path);
       }
-      out = new FileOutputStream(path.toFile(), true);
+      out =
+          LogEncoding.of(path) == LogEncoding.COLUMNS
+              ? new ColumnOutput(path)
+              : new JsonOutput(path);
       identity = identityAt(path);
     } catch (FileAlreadyExistsException e) {
       throw new IllegalStateException(
@@ -51,30 +39,54 @@ final class LogAppender {
     }
   }
 
-  synchronized void append(Map<String, ?> line) {
-    text.setLength(0);
-    MiniJsonWriter.write(line, text);
+  /** As {@link LogOutput#replay}. */
+  synchronized long replay(LoggedState state, ReceivedIds received) {
     try {
-      byte[] bytes = text.append('\n').toString().getBytes(UTF_8);
-      out.write(bytes);
-      length = length == 0 ? path.toFile().length() : length + bytes.length;
+      return out.replay(state, received);
     } catch (IOException e) {
-      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+      throw failed(e);
     }
   }
 
-  /** Writes this in place of the line that it wrote last. */
-  synchronized void replaceLast(Map<String, ?> line) {
+  synchronized void appendInit(Object[] state) {
+    try {
+      out.writeInit(state);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  synchronized void append(LoggedEvent event) {
+    requireOpen();
+    try {
+      out.write(event);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  /** Writes this in place of the one event that it has written. */
+  synchronized void replaceOnly(LoggedEvent event) {
     boolean wasMarked = marked;
     markWhile(true);
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.setLength(file.length() - text.toString().getBytes(UTF_8).length);
+    try {
+      out.takeBack();
     } catch (IOException e) {
-      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+      throw failed(e);
     }
-    length = 0;
-    append(line);
+    append(event);
     markWhile(wasMarked);
+  }
+
+  /** For a program that exits without closing its log, whose file may then be copied alone. */
+  synchronized void flush() {
+    try {
+      if (failure == null && !closed) {
+        out.flush();
+      }
+    } catch (IOException e) {
+      abandon(e);
+    }
   }
 
   synchronized void requireOpen() {
@@ -102,30 +114,27 @@ final class LogAppender {
   }
 
   /** Says whether an event is missing for now, in case this program is killed. */
-  synchronized void markWhile(boolean missing) {
+  void markWhile(boolean missing) {
     try {
       if (marked != missing) {
         IncompleteMark.set(path, missing);
         marked = missing;
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+      throw failed(e);
     }
   }
 
-  synchronized void close(Map<String, ?> lastLine) {
+  synchronized void close(long events) {
     boolean wasOpen = !closed;
     closed = true;
     try (out) {
       requireComplete();
       if (wasOpen) {
-        // A log that another has resumed is for that one to end.
-        if (path.toFile().length() <= length) {
-          append(lastLine);
-        }
         if (!Objects.equals(identity, identityAt(path))) {
           throw new IllegalStateException(path + " was replaced while it was being written");
         }
+        out.writeEnd(events);
         if (!runHasEnded) {
           ManifestFile.sealIfAllEnded(path.toAbsolutePath().getParent());
         }
@@ -133,6 +142,10 @@ final class LogAppender {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private UncheckedIOException failed(IOException e) {
+    return new UncheckedIOException(path + ": " + e.getMessage(), e);
   }
 
   private void requireComplete() {

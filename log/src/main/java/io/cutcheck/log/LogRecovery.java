@@ -11,7 +11,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,7 +47,7 @@ final class LogRecovery {
    * Restores the state and the received ids, and removes an {@code end} so that the log can go on.
    * Returns the number of events, or -1 if nothing was ever written.
    */
-  static long replay(Path log, LoggedState state, Set<String> received) {
+  static long replay(Path log, LoggedState state, ReceivedIds received) {
     try {
       if (removeTornLine(log)) {
         Files.writeString(log, "\n", StandardOpenOption.APPEND);
@@ -74,7 +73,7 @@ final class LogRecovery {
   }
 
   private static void replayLine(
-      Map<String, Object> line, LoggedState state, Set<String> received) {
+      Map<String, Object> line, LoggedState state, ReceivedIds received) {
     state.replay((Map<?, ?>) line.getOrDefault("init", line.getOrDefault("set", Map.of())));
     ((List<?>) line.getOrDefault("recv", List.of())).forEach(id -> received.add((String) id));
   }

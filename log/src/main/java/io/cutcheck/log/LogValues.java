@@ -15,7 +15,7 @@ final class LogValues {
   }
 
   static Object scalarOrMap(String name, Object value) {
-    if (!(value instanceof Map)) {
+    if (!isMap(value)) {
       return scalar(name, value);
     }
     Map<String, Object> copy = new LinkedHashMap<>();
@@ -23,8 +23,18 @@ final class LogValues {
     return copy;
   }
 
+  /** The usual classes come first, since testing for an interface in vain is slow. */
+  static boolean isMap(Object value) {
+    return !(value instanceof Long
+            || value instanceof Integer
+            || value instanceof Boolean
+            || value instanceof String)
+        && value instanceof Map;
+  }
+
   static String key(String map, Object key) {
-    return scalar("a key of " + map, key).toString();
+    boolean isUsual = key instanceof String || key instanceof Long || key instanceof Integer;
+    return (isUsual ? key : scalar("a key of " + map, key)).toString();
   }
 
   static Object scalar(String name, Object value) {

@@ -1,10 +1,13 @@
 package io.cutcheck.log;
 
+import io.cutcheck.log.columns.ColumnFile;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -24,9 +27,12 @@ final class ManifestFile {
   static void seal(Path folder) throws IOException {
     IncompleteMark.requireNoneIn(folder);
     Map<String, Long> lengths = new TreeMap<>();
-    try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*" + LogAppender.SUFFIX)) {
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "{*.jsonl,[!.]*.cut}")) {
       for (Path log : logs) {
-        lengths.put(processOf(log), LogRecovery.countEvents(log));
+        boolean isJson = LogEncoding.of(log) == LogEncoding.JSON_LINES;
+        lengths.put(
+            LogEncoding.processOf(log),
+            isJson ? LogRecovery.countEvents(log) : ColumnFile.seal(log));
       }
     }
     write(folder, lengths);
@@ -48,24 +54,29 @@ final class ManifestFile {
 
   /** Empty if a log has not ended, lacks an event, or is compressed. */
   private static Optional<Map<String, Long>> endsIn(Path folder) throws IOException {
+    List<Path> logs = new ArrayList<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(
+            folder, "[!.]*.{jsonl,jsonl.gz,jsonl.zst,jsonl.lacks-an-event,cut,cut.zst,cut.tape}")) {
+      files.forEach(logs::add);
+    }
+    if (!logs.stream().allMatch(ManifestFile::isPlainLog)) {
+      return Optional.empty();
+    }
     Map<String, Long> lengths = new TreeMap<>();
-    try (DirectoryStream<Path> logs =
-        Files.newDirectoryStream(folder, "[!.]*.jsonl{,.gz,.zst,.lacks-an-event}")) {
-      for (Path log : logs) {
-        boolean isPlain = log.toString().endsWith(LogAppender.SUFFIX) && Files.isRegularFile(log);
-        OptionalLong end = isPlain ? LogRecovery.endOf(log) : OptionalLong.empty();
-        if (end.isEmpty()) {
-          return Optional.empty();
-        }
-        lengths.put(processOf(log), end.getAsLong());
+    for (Path log : logs) {
+      boolean isJson = LogEncoding.of(log) == LogEncoding.JSON_LINES;
+      OptionalLong end = isJson ? LogRecovery.endOf(log) : ColumnFile.endOf(log);
+      if (end.isEmpty()) {
+        return Optional.empty();
       }
+      lengths.put(LogEncoding.processOf(log), end.getAsLong());
     }
     return Optional.of(lengths);
   }
 
-  private static String processOf(Path log) {
-    String name = log.getFileName().toString();
-    return name.substring(0, name.length() - LogAppender.SUFFIX.length());
+  private static boolean isPlainLog(Path file) {
+    return file.toString().endsWith(LogEncoding.of(file).suffix) && Files.isRegularFile(file);
   }
 
   private static void write(Path folder, Map<String, Long> lengths) throws IOException {

@@ -1,7 +1,6 @@
 package io.cutcheck.log;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +14,9 @@ import java.util.function.Consumer;
 public final class PendingEvent {
   final String label;
   final Thread thread = Thread.currentThread();
-  final Set<String> receipts = new LinkedHashSet<>();
-  final List<Consumer<LoggedState>> updates = new ArrayList<>();
-  final List<Map<String, Object>> sends = new ArrayList<>();
+  final List<Consumer<LoggedState>> updates = new ArrayList<>(2);
+  final List<LoggedEvent.Send> sends = new ArrayList<>();
+  Set<String> receipts = Set.of();
 
   private final ProcessLog log;
   private boolean logged;
@@ -30,7 +29,13 @@ public final class PendingEvent {
   /** Receives the message with this id. A second delivery is logged as a duplicate. */
   public PendingEvent receive(String id) {
     requireUnlogged();
-    receipts.add(log.checked(() -> requireId(id)));
+    log.checked(() -> requireId(id));
+    if (receipts.isEmpty()) {
+      receipts = Set.of(id);
+    } else {
+      receipts = receipts instanceof LinkedHashSet ? receipts : new LinkedHashSet<>(receipts);
+      receipts.add(id);
+    }
     return this;
   }
 
@@ -83,16 +88,14 @@ public final class PendingEvent {
     return this;
   }
 
-  private Map<String, Object> message(String id, String to, Map<String, ?> fields) {
-    Map<String, Object> message = new LinkedHashMap<>();
-    message.put("id", requireId(id));
-    message.put("to", LogValues.scalar("to", to));
-    if (!fields.isEmpty()) {
-      Map<String, Object> data = new LinkedHashMap<>();
-      fields.forEach((field, value) -> data.put(field, LogValues.scalar(field, value)));
-      message.put("data", data);
-    }
-    return message;
+  private LoggedEvent.Send message(String id, String to, Map<String, ?> fields) {
+    List<Object> data = new ArrayList<>(2 * fields.size());
+    fields.forEach(
+        (field, value) -> {
+          data.add(field);
+          data.add(LogValues.scalar(field, value));
+        });
+    return new LoggedEvent.Send(requireId(id), (String) LogValues.scalar("to", to), data.toArray());
   }
 
   /** Logs the event with a message that is about to be sent, and returns the id it must carry. */

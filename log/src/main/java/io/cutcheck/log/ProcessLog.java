@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,8 +13,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /**
- * The log of one process. Its events get one order, whichever threads log them. Each is handed to
- * the operating system before the call returns, so killing the process loses none.
+ * The log of one process. Its events get one order, whichever threads log them. Each is in a file's
+ * pages before the call returns, so killing the process loses none.
  *
  * <p>Log a change while you hold the lock that guards it, so that the log's order is the true one.
  * A value is an integer, a boolean, a string, an enum, or a map from strings or integers to one of
@@ -29,7 +28,7 @@ public final class ProcessLog implements AutoCloseable {
   private final String name;
   private final Map<String, Object> initialState;
   private final LoggedState state = new LoggedState();
-  private final Set<String> received = new HashSet<>();
+  private final ReceivedIds received = new ReceivedIds();
   private final AtomicLong messages = new AtomicLong();
   private final UnendedEvents unended = new UnendedEvents();
   private final Thread onExit = new Thread(this::abandonIfEventStaysUnended);
@@ -37,11 +36,16 @@ public final class ProcessLog implements AutoCloseable {
   private final String idPrefix;
   private LongSupplier clock = System::currentTimeMillis;
   private long events;
-  private Map<String, Object> lastLine;
-  private Map<String, Object> restartLine;
+  private LoggedEvent lastEvent;
+  private LoggedEvent restart;
 
   private ProcessLog(
-      Path folder, String name, Map<String, ?> initialState, boolean resume, Set<String> durable) {
+      Path folder,
+      String name,
+      Map<String, ?> initialState,
+      LogEncoding encoding,
+      boolean resume,
+      Set<String> durable) {
     if (name == null || !NAME.matcher(name).matches()) {
       RuntimeException refusal =
           new IllegalArgumentException(
@@ -50,7 +54,7 @@ public final class ProcessLog implements AutoCloseable {
       throw refusal;
     }
     this.name = name;
-    Path path = folder.resolve(name + LogAppender.SUFFIX);
+    Path path = folder.resolve(name + encoding.orThatOf(folder, name).suffix);
     IncompleteMark.requireNone(path);
     try {
       file = new LogAppender(path, resume);
@@ -61,16 +65,16 @@ public final class ProcessLog implements AutoCloseable {
     UnstartedMark.takeBack(folder, name);
     try {
       this.initialState = LogValues.variables(initialState);
-      long earlierEvents = LogRecovery.replay(path, state, received);
+      long earlierEvents = file.replay(state, received);
       if (earlierEvents < 0) {
         idPrefix = name + "#";
         this.initialState.forEach(state::set);
-        file.append(Map.of("init", state.takeChanges()));
+        file.appendInit(state.takeChanges());
       } else {
         events = earlierEvents;
         idPrefix = name + "#" + (events + 1) + ".";
         event("restart").reset(durable).log();
-        restartLine = lastLine;
+        restart = lastEvent;
       }
     } catch (RuntimeException | Error e) {
       file.abandon(e);
@@ -81,7 +85,13 @@ public final class ProcessLog implements AutoCloseable {
 
   /** Starts a new log in the folder of a run, with its variables' values before any event. */
   public static ProcessLog open(Path folder, String name, Map<String, ?> initialState) {
-    return new ProcessLog(folder, name, initialState, false, Set.of());
+    return open(folder, name, initialState, LogEncoding.USUAL);
+  }
+
+  /** As {@link #open(Path, String, Map)}, in this encoding. */
+  public static ProcessLog open(
+      Path folder, String name, Map<String, ?> initialState, LogEncoding encoding) {
+    return new ProcessLog(folder, name, initialState, encoding, false, Set.of());
   }
 
   /**
@@ -91,8 +101,18 @@ public final class ProcessLog implements AutoCloseable {
    */
   public static ProcessLog resume(
       Path folder, String name, Map<String, ?> state, String... durableVariables) {
+    return resume(folder, name, state, LogEncoding.USUAL, durableVariables);
+  }
+
+  /** The same, in this encoding if the log is new. One that exists keeps its own. */
+  public static ProcessLog resume(
+      Path folder,
+      String name,
+      Map<String, ?> state,
+      LogEncoding encoding,
+      String... durableVariables) {
     return new ProcessLog(
-        folder, name, state, true, new HashSet<>(Arrays.asList(durableVariables)));
+        folder, name, state, encoding, true, new HashSet<>(Arrays.asList(durableVariables)));
   }
 
   /** The process's name, to which others send. */
@@ -106,11 +126,11 @@ public final class ProcessLog implements AutoCloseable {
    */
   public synchronized ProcessLog useClock(LongSupplier clock) {
     this.clock = clock;
-    if (restartLine != null && restartLine.equals(lastLine)) {
+    if (restart != null && restart.equals(lastEvent)) {
       file.requireOpen();
-      restartLine.put("ts", clock.getAsLong());
-      file.replaceLast(restartLine);
-      restartLine = null;
+      restart.time = clock.getAsLong();
+      file.replaceOnly(restart);
+      restart = null;
     }
     return this;
   }
@@ -179,29 +199,22 @@ public final class ProcessLog implements AutoCloseable {
 
   synchronized void write(PendingEvent event) {
     try {
-      file.requireOpen();
-      Map<String, Object> line = new LinkedHashMap<>();
-      line.put("seq", events + 1);
-      if (event.label != null) {
-        line.put("label", event.label);
-      }
-      addReceipts(event.receipts, line);
+      LoggedEvent logged = new LoggedEvent();
+      logged.number = events + 1;
+      logged.label = event.label;
+      logged.sends = event.sends;
+      addReceipts(event.receipts, logged);
       event.updates.forEach(update -> update.accept(state));
-      Map<String, Object> changes = state.takeChanges();
-      if (!changes.isEmpty()) {
-        line.put("set", changes);
-      }
-      if (!event.sends.isEmpty()) {
-        line.put("send", event.sends);
-      }
-      if (line.size() > 1) {
-        line.put("ts", clock.getAsLong());
-        file.append(line);
-        lastLine = line;
+      logged.changes = state.takeChanges();
+      if (logged.doesNothing()) {
+        file.requireOpen();
+      } else {
+        logged.time = clock.getAsLong();
+        file.append(logged);
+        lastEvent = logged;
         events++;
       }
-      unended.end(event);
-      file.markWhile(unended.anyIsLeftBehind());
+      file.markWhile(unended.end(event));
     } catch (RuntimeException | Error e) {
       // What is remembered now differs from what is written, so later events could be wrong.
       unended.end(event);
@@ -210,16 +223,20 @@ public final class ProcessLog implements AutoCloseable {
     }
   }
 
-  private void addReceipts(Set<String> ids, Map<String, Object> line) {
-    List<String> first = new ArrayList<>();
-    List<String> again = new ArrayList<>();
-    ids.forEach(id -> (received.add(id) ? first : again).add(id));
-    if (!first.isEmpty()) {
-      line.put("recv", first);
+  private void addReceipts(Set<String> ids, LoggedEvent event) {
+    for (String id : ids) {
+      if (received.add(id)) {
+        event.receipts = with(event.receipts, id);
+      } else {
+        event.duplicates = with(event.duplicates, id);
+      }
     }
-    if (!again.isEmpty()) {
-      line.put("recv_again", again);
-    }
+  }
+
+  private static List<String> with(List<String> ids, String id) {
+    List<String> more = ids.isEmpty() ? new ArrayList<>(2) : ids;
+    more.add(id);
+    return more;
   }
 
   /**
@@ -234,7 +251,7 @@ public final class ProcessLog implements AutoCloseable {
     if (!unended.all().isEmpty()) {
       abandonForUnendedEvent();
     }
-    file.close(Map.of("end", events));
+    file.close(events);
   }
 
   /** For a program that exits without closing its log. Its other threads may still be logging. */
@@ -246,6 +263,7 @@ public final class ProcessLog implements AutoCloseable {
     } catch (InterruptedException e) {
       abandonForUnendedEvent();
     }
+    file.flush();
   }
 
   /** Not under this log's lock, which the thread that waits for the exit may hold. */

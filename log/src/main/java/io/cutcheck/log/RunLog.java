@@ -15,11 +15,13 @@ import java.util.TreeMap;
  */
 public final class RunLog implements AutoCloseable {
   private final Path folder;
+  private final LogEncoding encoding;
   private final Map<String, ProcessLog> logs = new TreeMap<>();
   private boolean closed;
 
-  private RunLog(Path folder) {
+  private RunLog(Path folder, LogEncoding encoding) {
     this.folder = folder;
+    this.encoding = encoding;
   }
 
   /**
@@ -28,14 +30,20 @@ public final class RunLog implements AutoCloseable {
    * @throws IllegalStateException if it holds logs, which would become part of this run
    */
   public static RunLog create(Path folder) {
+    return create(folder, LogEncoding.USUAL);
+  }
+
+  /** As {@link #create(Path)}, for logs in this encoding. */
+  public static RunLog create(Path folder, LogEncoding encoding) {
     try {
       Files.createDirectories(folder);
-      try (DirectoryStream<Path> old = Files.newDirectoryStream(folder, "*.jsonl*")) {
+      try (DirectoryStream<Path> old =
+          Files.newDirectoryStream(folder, "*.{jsonl*,cut,cut.zst,cut.tape}")) {
         if (old.iterator().hasNext()) {
           throw new IllegalStateException(folder + " holds an earlier run; name a new folder");
         }
       }
-      return new RunLog(folder);
+      return new RunLog(folder, encoding);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -56,7 +64,7 @@ public final class RunLog implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("the run in " + folder + " has ended");
     }
-    ProcessLog log = ProcessLog.open(folder, name, initialState);
+    ProcessLog log = ProcessLog.open(folder, name, initialState, encoding);
     logs.put(name, log);
     return log;
   }
@@ -89,11 +97,11 @@ public final class RunLog implements AutoCloseable {
 
   /**
    * Records how long each log is, so that cutcheck notices if one is later lost or cut short. Call
-   * it once all processes have ended. If one was killed while it wrote a line, that line is
-   * removed. A manifest that is there keeps its tags and its skew, and no process or event that it
-   * counts is forgotten.
+   * it once all processes have ended. If one was killed while it wrote an event, that event is
+   * removed, and the others move from its tape to its log. A manifest that is there keeps its tags
+   * and its skew, and no process or event that it counts is forgotten.
    *
-   * @throws IllegalStateException if a log lacks an event
+   * @throws IllegalStateException if a log lacks an event, or a column log is damaged
    */
   public static void seal(Path folder) {
     try {

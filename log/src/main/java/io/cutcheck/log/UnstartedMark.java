@@ -46,6 +46,6 @@ final class UnstartedMark {
   }
 
   private static Path markOf(Path folder, String name) {
-    return folder.toAbsolutePath().resolve(name + " could not be started" + LogAppender.SUFFIX);
+    return folder.toAbsolutePath().resolve(name + " could not be started.jsonl");
   }
 }

@@ -4,8 +4,12 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.ToJson;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.nio.file.Files;
@@ -21,16 +25,23 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every run here is read back by cutcheck's own reader. */
+@ParameterizedClass
+@EnumSource(LogEncoding.class)
 class ProcessLogTest {
   private static final String AWKWARD = "\"\\u\n\0é😀";
 
+  @Parameter private LogEncoding encoding;
   @TempDir private Path folder;
+  @TempDir private Path scratch;
 
   @Test
   void writesOnlyWhatChanged() throws Exception {
-    try (RunLog run = RunLog.create(folder)) {
+    try (RunLog run = create(folder)) {
       ProcessLog a = run.process("a", Map.of("term", 1)).useClock(() -> 7);
       a.set("term", 1L);
       a.event().set("term", 1).set("unit", TimeUnit.DAYS).set("txn", Map.of(1, "open")).log();
@@ -39,23 +50,23 @@ class ProcessLogTest {
       a.event().add("term", 2).log();
       a.crash("term", "unit");
     }
-    assertThat(lines("a"))
-        .isEqualTo(
-            """
-            {"init":{"term":1}}
-            {"seq":1,"set":{"unit":"DAYS","txn":{"1":"open"}},"ts":7}
-            {"seq":2,"set":{"txn":{"2":"open"}},"ts":7}
-            {"seq":3,"set":{"txn":{"1":null}},"ts":7}
-            {"seq":4,"set":{"term":3},"ts":7}
-            {"seq":5,"label":"crash","set":{"txn":{"2":null}},"ts":7}
-            {"end":5}
-            """);
+    assertLines(
+        lines("a"),
+        """
+        {"init":{"term":1}}
+        {"seq":1,"set":{"unit":"DAYS","txn":{"1":"open"}},"ts":7}
+        {"seq":2,"set":{"txn":{"2":"open"}},"ts":7}
+        {"seq":3,"set":{"txn":{"1":null}},"ts":7}
+        {"seq":4,"set":{"term":3},"ts":7}
+        {"seq":5,"label":"crash","set":{"txn":{"2":null}},"ts":7}
+        {"end":5}
+        """);
     assertThat(read().sealed()).isTrue();
   }
 
   @Test
   void manyThreadsGetOneOrderAndDuplicatesAreMarked() throws Exception {
-    try (RunLog run = RunLog.create(folder);
+    try (RunLog run = create(folder);
         ExecutorService threads = Executors.newFixedThreadPool(8)) {
       List<Future<?>> tasks = new ArrayList<>();
       for (int task = 0; task < 2_000; task++) {
@@ -80,19 +91,18 @@ class ProcessLogTest {
 
   @Test
   void aKilledProcessResumesItsLog() throws Exception {
-    ProcessLog other = ProcessLog.open(folder, "b", Map.of());
+    ProcessLog other = open(folder, "b", Map.of());
     String request = other.send("a");
-    ProcessLog first = ProcessLog.resume(folder, "a", Map.of("term", 1));
+    ProcessLog first = resume(folder, "a", Map.of("term", 1));
     other.receive(
         first.event().receive(request).set("leader", true).put("m", AWKWARD, AWKWARD).send("b"));
-    Files.writeString(folder.resolve("a.jsonl"), "{\"seq\":2,\"se", APPEND);
+    tear("a", 2);
 
-    ProcessLog second =
-        ProcessLog.resume(folder, "a", Map.of("term", 2, "m", Map.of(AWKWARD, AWKWARD)));
+    ProcessLog second = resume(folder, "a", Map.of("term", 2, "m", Map.of(AWKWARD, AWKWARD)));
     other.receive(second.event().receive(request).send("b"));
     second.close();
-    ProcessLog.resume(folder, "a", Map.of(), "term");
-    Files.writeString(folder.resolve("a.jsonl"), "{\"seq\":5,\"se", APPEND);
+    resume(folder, "a", Map.of(), "term");
+    tear("a", 5);
     RunLog.seal(folder);
 
     assertThat(lines("a").lines().toList().get(2))
@@ -105,17 +115,17 @@ class ProcessLogTest {
 
   @Test
   void aLogThatIsLostAfterSealingIsNoticed() throws Exception {
-    try (RunLog run = RunLog.create(folder)) {
+    try (RunLog run = create(folder)) {
       run.process("a").set("x", 1);
       run.process("b").set("x", 1);
     }
-    Files.delete(folder.resolve("b.jsonl"));
+    Files.delete(fileOf("b"));
     assertThatThrownBy(this::read).isInstanceOf(RejectedRun.class);
   }
 
   @Test
   void aRunThatLacksAnEventIsNeverSealed() throws Exception {
-    RunLog run = RunLog.create(folder);
+    RunLog run = create(folder);
     run.process("forgetful").event().set("leader", true);
     ProcessLog confused = run.process("confused", Map.of("x", 1));
     assertThatThrownBy(() -> confused.set("x", "one")).hasMessageContaining("another type");
@@ -127,11 +137,11 @@ class ProcessLogTest {
 
   @Test
   void mistakesAreRefusedWhereTheyAreMade() {
-    RunLog run = RunLog.create(folder);
+    RunLog run = create(folder);
     ProcessLog a = run.process("a");
     assertThatThrownBy(() -> run.process("../a")).hasMessageContaining("no process name");
     assertThatThrownBy(() -> run.process("a", Map.of())).hasMessageContaining("exists");
-    assertThatThrownBy(() -> RunLog.create(folder)).hasMessageContaining("an earlier run");
+    assertThatThrownBy(() -> create(folder)).hasMessageContaining("an earlier run");
     run.close();
     assertThatThrownBy(() -> a.set("x", 0.5)).hasMessageContaining("x is a java.lang.Double");
     assertThatThrownBy(() -> a.send("a")).hasMessageContaining("closed");
@@ -142,22 +152,22 @@ class ProcessLogTest {
     List<Consumer<Path>> programs =
         List.of(
             run -> {
-              try (ProcessLog b = ProcessLog.open(run, "b", Map.of())) {
+              try (ProcessLog b = open(run, "b", Map.of())) {
                 b.event().set("leader", true);
               }
             },
-            run -> ProcessLog.open(run, "b", Map.of()).set("until", 0.5),
-            run -> ProcessLog.open(run, "b", Map.of()).receive(""),
-            run -> ProcessLog.open(run, "b", Map.of()).send("a", Map.of("until", 0.5)),
-            run -> ProcessLog.open(run, "b", Map.of("x", 1)).set("x", "one"),
-            run -> ProcessLog.open(run, "b", Map.of("until", 0.5)));
+            run -> open(run, "b", Map.of()).set("until", 0.5),
+            run -> open(run, "b", Map.of()).receive(""),
+            run -> open(run, "b", Map.of()).send("a", Map.of("until", 0.5)),
+            run -> open(run, "b", Map.of("x", 1)).set("x", "one"),
+            run -> open(run, "b", Map.of("until", 0.5)));
     for (Consumer<Path> program : programs) {
-      RunLog run = RunLog.create(Files.createTempDirectory(folder, "run"));
+      RunLog run = create(Files.createTempDirectory(folder, "run"));
       run.process("a").set("leader", true);
       assertThatThrownBy(() -> program.accept(run.folder())).isInstanceOf(RuntimeException.class);
       assertThatThrownBy(run::close).hasMessageContaining("lacks an event");
       assertThat(run.folder().resolve("manifest.json")).doesNotExist();
-      assertThatThrownBy(() -> ProcessLog.resume(run.folder(), "b", Map.of()))
+      assertThatThrownBy(() -> resume(run.folder(), "b", Map.of()))
           .hasMessageContaining("lacks an event");
     }
   }
@@ -182,25 +192,25 @@ class ProcessLogTest {
             });
     for (Consumer<ProcessLog> program : programs) {
       Path run = Files.createTempDirectory(folder, "run");
-      program.accept(ProcessLog.open(run, "b", Map.of()));
+      program.accept(open(run, "b", Map.of()));
       assertThatThrownBy(() -> RunLog.seal(run)).hasMessageContaining("lacks an event");
     }
   }
 
   @Test
   void aLogThatItsRunHasOpenMayBeResumed() throws Exception {
-    try (RunLog run = RunLog.create(folder)) {
+    try (RunLog run = create(folder)) {
       run.process("a").set("x", 1);
-      try (ProcessLog again = ProcessLog.resume(folder, "a", Map.of())) {
+      try (ProcessLog again = resume(folder, "a", Map.of())) {
         again.set("x", 2);
       }
     }
-    assertThat(Files.readAllLines(folder.resolve("a.jsonl"))).hasSize(5).endsWith("{\"end\":3}");
+    assertThat(lines("a").lines().toList()).hasSize(5).endsWith("{\"end\":3}");
   }
 
   @Test
   void anEventMayBeEndedAfterALaterOne() {
-    ProcessLog b = ProcessLog.open(folder, "b", Map.of());
+    ProcessLog b = open(folder, "b", Map.of());
     PendingEvent first = b.event().set("x", 1);
     b.set("y", 1);
     first.log();
@@ -209,7 +219,7 @@ class ProcessLogTest {
 
   @Test
   void anEventThatIsUsedAgainStopsTheSeal() throws Exception {
-    ProcessLog a = ProcessLog.open(folder, "a", Map.of());
+    ProcessLog a = open(folder, "a", Map.of());
     PendingEvent event = a.event().add("grants", 1);
     event.log();
     assertThatThrownBy(() -> event.add("grants", 1)).hasMessageContaining("logged already");
@@ -221,11 +231,16 @@ class ProcessLogTest {
   void aProgramThatExitsWithAnEventUnendedStopsTheSealWithoutClosingItsLog() throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
-    var program = new ProcessBuilder(java, "-cp", classes, Forgetful.class.getName(), folder + "");
+    var program =
+        new ProcessBuilder(
+            java, "-cp", classes, Forgetful.class.getName(), folder + "", encoding + "");
     assertThat(program.start().waitFor()).isZero();
 
     assertThatThrownBy(() -> RunLog.seal(folder)).hasMessageContaining("b.jsonl.lacks-an-event");
     assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
+
+    Files.copy(fileOf("a"), scratch.resolve(fileOf("a").getFileName()));
+    assertThat(Traces.read(RunSource.of(scratch)).events().count()).as("by itself").isOne();
   }
 
   @Test
@@ -233,7 +248,8 @@ class ProcessLogTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     Process program =
-        new ProcessBuilder(java, "-cp", classes, Hasty.class.getName(), folder + "").start();
+        new ProcessBuilder(java, "-cp", classes, Hasty.class.getName(), folder + "", encoding + "")
+            .start();
     try {
       assertThat(program.waitFor(2, TimeUnit.MINUTES)).isTrue();
     } finally {
@@ -245,7 +261,8 @@ class ProcessLogTest {
 
   static final class Hasty {
     public static void main(String[] arguments) {
-      ProcessLog log = ProcessLog.open(Path.of(arguments[0]), "a", Map.of());
+      ProcessLog log =
+          ProcessLog.open(Path.of(arguments[0]), "a", Map.of(), LogEncoding.valueOf(arguments[1]));
       synchronized (log) {
         log.event().set("leader", true);
         System.exit(0);
@@ -255,8 +272,11 @@ class ProcessLogTest {
 
   static final class Forgetful {
     public static void main(String[] arguments) {
-      ProcessLog.open(Path.of(arguments[0]), "a", Map.of()).set("leader", true);
-      ProcessLog.open(Path.of(arguments[0]), "b", Map.of()).event().set("leader", true);
+      ProcessLog.open(Path.of(arguments[0]), "a", Map.of(), LogEncoding.valueOf(arguments[1]))
+          .set("leader", true);
+      ProcessLog.open(Path.of(arguments[0]), "b", Map.of(), LogEncoding.valueOf(arguments[1]))
+          .event()
+          .set("leader", true);
     }
   }
 
@@ -266,7 +286,7 @@ class ProcessLogTest {
     Files.writeString(folder.resolve("a.jsonl"), log);
     Files.writeString(folder.resolve("b.jsonl"), log);
     Files.writeString(folder.resolve("c.jsonl"), "{\"seq\":1,\"label\":\"}\\\"}");
-    ProcessLog.resume(folder, "b", Map.of());
+    resume(folder, "b", Map.of());
     RunLog.seal(folder);
     assertThat(lines("a")).isEqualTo(log);
     assertThat(read().events().count()).isEqualTo(3);
@@ -276,20 +296,20 @@ class ProcessLogTest {
   void theLastOfSeparateLogsToEndWritesTheManifest() throws Exception {
     Path manifest = folder.resolve("manifest.json");
     Files.write(folder.resolve("core"), new byte[9]);
-    ProcessLog a = ProcessLog.open(folder, "a", Map.of());
-    ProcessLog b = ProcessLog.open(folder, "b", Map.of());
+    ProcessLog a = open(folder, "a", Map.of());
+    ProcessLog b = open(folder, "b", Map.of());
     a.set("x", 1);
     a.close();
     assertThat(manifest).as("while b lives, or if it was killed").doesNotExist();
     b.close();
     assertThat(read().sealed()).isTrue();
 
-    ProcessLog resumed = ProcessLog.resume(folder, "a", Map.of());
+    ProcessLog resumed = resume(folder, "a", Map.of());
     assertThatThrownBy(this::read).hasMessageContaining("truncated");
     resumed.close();
-    ProcessLog late = ProcessLog.open(folder, "c", Map.of());
+    ProcessLog late = open(folder, "c", Map.of());
     assertThatThrownBy(this::read).hasMessageContaining("does not name process c");
-    Files.delete(folder.resolve("b.jsonl"));
+    Files.delete(fileOf("b"));
     late.close();
     assertThat(manifest).hasContent("{\"processes\":{\"a\":2,\"b\":0,\"c\":0}}");
   }
@@ -300,7 +320,7 @@ class ProcessLogTest {
       Path run = folder.resolve("run" + round);
       try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
         for (String name : List.of("a", "b", "c", "d")) {
-          threads.execute(() -> ProcessLog.open(run, name, Map.of()).close());
+          threads.execute(() -> open(run, name, Map.of()).close());
         }
       }
       assertThat(run.resolve("manifest.json"))
@@ -311,7 +331,7 @@ class ProcessLogTest {
   @Test
   void sealingKeepsASkewExactly() throws Exception {
     Files.writeString(folder.resolve("manifest.json"), "{\"skew\": 1.00000000000000000001}");
-    ProcessLog.open(folder, "a", Map.of()).close();
+    open(folder, "a", Map.of()).close();
     RunLog.seal(folder);
 
     assertThat(read().statedSkew().orElseThrow()).isEqualTo("1.00000000000000000001");
@@ -322,8 +342,8 @@ class ProcessLogTest {
     Path manifest = folder.resolve("manifest.json");
     Files.writeString(
         manifest, "{ \"tags\": {\"t\": \"a\\tb\"},\n \"processes\": {\"a\": 5 , \"lost\": 1} }");
-    ProcessLog.open(folder, "a", Map.of()).set("x", 1);
-    ProcessLog.open(folder, "b", Map.of()).set("x", 1);
+    open(folder, "a", Map.of()).set("x", 1);
+    open(folder, "b", Map.of()).set("x", 1);
     RunLog.seal(folder);
     assertThat(manifest)
         .hasContent("{\"tags\":{\"t\":\"a\\u0009b\"},\"processes\":{\"a\":5,\"b\":1,\"lost\":1}}");
@@ -331,7 +351,7 @@ class ProcessLogTest {
 
   @Test
   void halvesOfSurrogatePairsStayDifferent() throws Exception {
-    try (RunLog run = RunLog.create(folder)) {
+    try (RunLog run = create(folder)) {
       run.process("a").set("x", "😀".substring(0, 1));
       run.process("b").set("x", "🤖".substring(0, 1));
     }
@@ -342,7 +362,7 @@ class ProcessLogTest {
   @Test
   void aLogThatCouldNotBeStartedHasItsRunRejected() {
     for (String name : List.of("node 2", "a")) {
-      try (RunLog run = RunLog.create(folder.resolve(name))) {
+      try (RunLog run = create(folder.resolve(name))) {
         run.process("a").set("x", 1);
         assertThatThrownBy(() -> run.process(name, Map.of("x", 2))).isNotNull();
       }
@@ -353,21 +373,101 @@ class ProcessLogTest {
 
   @Test
   void unlessItsProgramThenResumesIt() {
-    ProcessLog.open(folder, "a", Map.of()).close();
-    assertThatThrownBy(() -> ProcessLog.open(folder, "a", Map.of())).isNotNull();
-    ProcessLog.resume(folder, "a", Map.of()).close();
-    assertThat(folder.toFile().list()).containsExactlyInAnyOrder("a.jsonl", "manifest.json");
+    open(folder, "a", Map.of()).close();
+    assertThatThrownBy(() -> open(folder, "a", Map.of())).isNotNull();
+    resume(folder, "a", Map.of()).close();
+    assertThat(folder.toFile().list())
+        .containsExactlyInAnyOrder("a" + encoding.suffix, "manifest.json");
   }
 
   @Test
   void aDurableVariableThatIsNamedTwiceDoesNotKeepALogFromGoingOn() throws Exception {
-    ProcessLog.open(folder, "a", Map.of("term", 1)).close();
-    ProcessLog.resume(folder, "a", Map.of("term", 0), "term", "term").close();
+    open(folder, "a", Map.of("term", 1)).close();
+    resume(folder, "a", Map.of("term", 0), "term", "term").close();
     assertThat(lines("a")).contains("restart");
   }
 
+  @Test
+  void aLogKeepsItsEncodingAndItsNameIsTakenInBoth() throws Exception {
+    LogEncoding other = LogEncoding.values()[1 - encoding.ordinal()];
+    open(folder, "a", Map.of()).close();
+    assertThatThrownBy(() -> ProcessLog.open(folder, "a", Map.of(), other))
+        .hasMessageContaining("exists");
+    ProcessLog.resume(folder, "a", Map.of(), other).close();
+    ProcessLog.open(folder, "b", Map.of(), other).close();
+
+    assertThat(folder.toFile().list())
+        .containsExactlyInAnyOrder("a" + encoding.suffix, "b" + other.suffix, "manifest.json");
+    assertThat(read().events().count()).isOne();
+  }
+
+  @Test
+  void aLogMayBeStartedOnAnInterruptedThread() throws Exception {
+    Thread.currentThread().interrupt();
+    ProcessLog.open(folder, "usual", Map.of()).close();
+    open(folder, "a", Map.of()).close();
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(folder.resolve("usual.cut")).exists();
+    assertThat(read().sealed()).isTrue();
+  }
+
+  @Test
+  void anEventThatIsLeftBehindIsNoticedWhileOtherThreadsHaveSomeUnderWay() throws Exception {
+    ProcessLog a = open(folder, "a", Map.of());
+    List<PendingEvent> underWay = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      Thread.ofPlatform().start(() -> underWay.add(a.event().add("n", 1))).join();
+    }
+    PendingEvent first = a.event().set("x", 1);
+    underWay.forEach(PendingEvent::log);
+    assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
+    a.set("y", 1);
+    assertThat(folder.resolve("a.jsonl.lacks-an-event")).exists();
+    first.log();
+    a.close();
+    assertThat(read().events().count()).isEqualTo(202);
+  }
+
+  private RunLog create(Path run) {
+    return RunLog.create(run, encoding);
+  }
+
+  private ProcessLog open(Path run, String name, Map<String, ?> state) {
+    return ProcessLog.open(run, name, state, encoding);
+  }
+
+  private ProcessLog resume(Path run, String name, Map<String, ?> state, String... durable) {
+    return ProcessLog.resume(run, name, state, encoding, durable);
+  }
+
+  private Path fileOf(String process) {
+    return folder.resolve(process + encoding.suffix);
+  }
+
+  /** As a kill does in the middle of a write. */
+  private void tear(String process, int event) throws Exception {
+    boolean isJson = encoding == LogEncoding.JSON_LINES;
+    Files.writeString(
+        fileOf(process), isJson ? "{\"seq\":" + event + ",\"se" : "@\0\0\0half a block", APPEND);
+  }
+
   private String lines(String process) throws Exception {
-    return Files.readString(folder.resolve(process + ".jsonl"));
+    if (Files.exists(folder.resolve(process + ".jsonl"))) {
+      return Files.readString(folder.resolve(process + ".jsonl"));
+    }
+    Path json = Files.createTempDirectory(scratch, "json");
+    Traces.writeLogs(ToJson.convert(RunSource.of(folder), Limits.DEFAULT), Limits.DEFAULT, json);
+    return Files.readString(json.resolve(process + ".jsonl"));
+  }
+
+  /** Columns keep no order of keys. */
+  private void assertLines(String actual, String expected) throws Exception {
+    var json = new ObjectMapper().readerFor(JsonNode.class);
+    assertThat(json.readValues(actual).readAll()).isEqualTo(json.readValues(expected).readAll());
+    if (encoding == LogEncoding.JSON_LINES) {
+      assertThat(actual).isEqualTo(expected);
+    }
   }
 
   private Trace read() throws Exception {
@@ -376,7 +476,7 @@ class ProcessLogTest {
 
   @Test
   void anEventForAClosedLogIsMissedWhileTheRunGoesOn() {
-    RunLog run = RunLog.create(folder);
+    RunLog run = create(folder);
     run.process("a").close();
 
     assertThatThrownBy(() -> run.process("a").set("x", 1)).hasMessageContaining("is closed");
@@ -386,7 +486,7 @@ class ProcessLogTest {
 
   @Test
   void butNotAfterItsEnd() {
-    RunLog run = RunLog.create(folder);
+    RunLog run = create(folder);
     ProcessLog log = run.process("a");
     run.close();
 
@@ -396,22 +496,22 @@ class ProcessLogTest {
 
   @Test
   void aRestartHasTheTimeOfTheClockThatIsSetAfterIt() throws Exception {
-    ProcessLog.open(folder, "a", Map.of("x", "é")).useClock(() -> 1).set("x", "");
+    open(folder, "a", Map.of("x", "é")).useClock(() -> 1).set("x", "");
 
-    ProcessLog.resume(folder, "a", Map.of("x", "é")).useClock(() -> 150).close();
+    resume(folder, "a", Map.of("x", "é")).useClock(() -> 150).close();
 
-    assertThat(Files.readAllLines(folder.resolve("a.jsonl")))
-        .endsWith(
-            "{\"seq\":2,\"label\":\"restart\",\"set\":{\"x\":\"é\"},\"ts\":150}", "{\"end\":2}");
+    assertLines(
+        String.join("\n", lines("a").lines().skip(2).toList()),
+        "{\"seq\":2,\"label\":\"restart\",\"set\":{\"x\":\"é\"},\"ts\":150}\n{\"end\":2}");
     assertThat(read().sealed()).isTrue();
   }
 
   @Test
   void aRunIsNotSealedWithAnotherProgramsLogInPlaceOfItsOwn() throws Exception {
-    RunLog run = RunLog.create(folder);
+    RunLog run = create(folder);
     run.process("a").set("x", 1);
-    Files.delete(folder.resolve("a.jsonl"));
-    ProcessLog.open(folder, "a", Map.of()).close();
+    Files.delete(fileOf("a"));
+    open(folder, "a", Map.of()).close();
 
     assertThatThrownBy(run::close).hasMessageContaining("was replaced");
   }

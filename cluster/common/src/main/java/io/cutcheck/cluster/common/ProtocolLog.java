@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.common;
 
+import io.cutcheck.log.LogEncoding;
 import io.cutcheck.log.PendingEvent;
 import io.cutcheck.log.ProcessLog;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ public final class ProtocolLog {
       SYNCED, COPY, ACKNOWLEDGED, NEEDED, RELEASED, VERDICT, SEARCHED_FROM, CONTINUES_AT, EXHAUSTED
     };
     try {
-      log = ProcessLog.resume(folder, node, Map.of(), history);
+      log = ProcessLog.resume(folder, node, Map.of(), LogEncoding.JSON_LINES, history);
     } catch (IllegalStateException e) {
       LOG.error("the protocol log can't go on", e);
     }

@@ -1,0 +1,116 @@
+package io.cutcheck.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Appends JSON lines to a log file, with one system call each. */
+final class JsonOutput implements LogOutput {
+  private final Path path;
+
+  /** Not a channel, which would close if a thread that logs were interrupted. */
+  private final FileOutputStream out;
+
+  private final StringBuilder text = new StringBuilder();
+
+  /** That of the file after this writer's last line, or 0 if it is to be looked up. */
+  private long length;
+
+  JsonOutput(Path path) throws IOException {
+    this.path = path;
+    out = new FileOutputStream(path.toFile(), true);
+  }
+
+  @Override
+  public long replay(LoggedState state, ReceivedIds received) {
+    return LogRecovery.replay(path, state, received);
+  }
+
+  @Override
+  public void writeInit(Object[] state) throws IOException {
+    append(Map.of("init", object(state)));
+  }
+
+  @Override
+  public void write(LoggedEvent event) throws IOException {
+    Map<String, Object> line = new LinkedHashMap<>();
+    line.put("seq", event.number);
+    if (event.label != null) {
+      line.put("label", event.label);
+    }
+    putUnlessEmpty(line, "recv", event.receipts);
+    putUnlessEmpty(line, "recv_again", event.duplicates);
+    if (event.changes.length > 0) {
+      line.put("set", object(event.changes));
+    }
+    if (!event.sends.isEmpty()) {
+      line.put("send", event.sends.stream().map(JsonOutput::message).collect(Collectors.toList()));
+    }
+    line.put("ts", event.time);
+    append(line);
+  }
+
+  private static void putUnlessEmpty(Map<String, Object> line, String key, List<String> ids) {
+    if (!ids.isEmpty()) {
+      line.put(key, ids);
+    }
+  }
+
+  private static Map<String, Object> message(LoggedEvent.Send send) {
+    Map<String, Object> message = new LinkedHashMap<>();
+    message.put("id", send.id);
+    message.put("to", send.to);
+    if (send.fields.length > 0) {
+      message.put("data", object(send.fields));
+    }
+    return message;
+  }
+
+  private static Map<Object, Object> object(Object[] namesAndValues) {
+    Map<Object, Object> object = new LinkedHashMap<>();
+    for (int i = 0; i < namesAndValues.length; i += 2) {
+      object.put(namesAndValues[i], namesAndValues[i + 1]);
+    }
+    return object;
+  }
+
+  @Override
+  public void takeBack() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(file.length() - text.toString().getBytes(UTF_8).length);
+    }
+    length = 0;
+  }
+
+  @Override
+  public void flush() {
+    // No line waits.
+  }
+
+  @Override
+  public void writeEnd(long events) throws IOException {
+    if (path.toFile().length() <= length) {
+      append(Map.of("end", events));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    out.close();
+  }
+
+  private void append(Map<String, ?> line) throws IOException {
+    text.setLength(0);
+    MiniJsonWriter.write(line, text);
+    byte[] bytes = text.append('\n').toString().getBytes(UTF_8);
+    out.write(bytes);
+    length = length == 0 ? path.toFile().length() : length + bytes.length;
+  }
+}

@@ -1,0 +1,187 @@
+"""Encodes lines of a log as the strings and columns of one block. docs/column-logs.md has the bytes."""
+
+from __future__ import annotations
+
+import re
+import struct
+from collections import defaultdict
+from decimal import Decimal
+from itertools import chain
+from operator import sub
+from typing import Any, Sequence
+
+Line = dict[str, Any]
+Column = tuple[list[int], list[Any]]  # Owners, and their entries.
+
+TS, ANY_TS, LABEL, META, SEND, RECV, RECV_AGAIN, FIELD, VARIABLE, MAP = range(10)
+TYPES = {int: 0, bool: 1, str: 2}
+UNTYPED = 3
+CLEAR, DECLARE = 4, 5
+
+_MASK = 2**64 - 1
+_NUMBER = re.compile(r"0|[1-9][0-9]{0,17}")
+_RANDOM_ID = re.compile(r"[0-9a-fA-F-]{16,}")
+_FIXED_POINT = re.compile(r"-?[0-9]{1,18}(\.[0-9]{1,18})?")
+
+
+def varint(number: int) -> bytes:
+    out = bytearray()
+    while number > 127:
+        out.append(number & 127 | 128)
+        number >>= 7
+    out.append(number)
+    return bytes(out)
+
+
+def encode(lines: Sequence[Line]) -> bytes:
+    """Takes events, or else one "init". Raises TypeError if they give a name two types."""
+    columns = _columns_of(lines)
+    strings = _Strings()
+    parts = []
+    for (kind, name), (owners, entries) in sorted(columns.items()):
+        type_, lanes = _lanes(kind, name, entries, strings)
+        parts += [bytes((kind, type_)), varint(strings[name]) if kind >= FIELD else b"", varint(len(owners))]
+        parts += [_plain(list(map(sub, owners, chain((0,), owners)))), lanes]
+    return b"".join([varint(len(strings)), _texts(list(strings)), varint(len(columns)), *parts])
+
+
+class _Strings(dict[str, int]):
+    def __missing__(self, text: str) -> int:
+        self[text] = len(self)
+        return self[text]
+
+
+def _columns_of(lines: Sequence[Line]) -> dict[tuple[int, str], Column]:
+    columns: dict[tuple[int, str], Column] = defaultdict(lambda: ([], []))
+
+    def add(kind: int, name: str, owner: int, entry: Any) -> None:
+        owners, entries = columns[kind, name]
+        owners.append(owner)
+        entries.append(entry)
+
+    messages = 0
+    for owner, line in enumerate(lines, 0 if lines and "init" in lines[0] else 1):
+        for key, part in line.items():
+            if key == "ts":
+                is_usual = type(part) is int and -(2**63) <= part < 2**63
+                kind, time = (TS, part) if is_usual else _timestamp(part)
+                add(kind, "", owner, time)
+            elif key in ("set", "init"):
+                for name, value in part.items():
+                    if type(value) is dict:
+                        for patch in value.items() or [None]:
+                            add(MAP, name, owner, patch)
+                    else:
+                        add(VARIABLE, name, owner, value)
+            elif key == "send":
+                for message in part:
+                    messages += 1
+                    add(SEND, "", owner, message)
+                    for name, value in message.get("data", {}).items():
+                        add(FIELD, name, messages, value)
+            elif key == "label":
+                add(LABEL, "", owner, part)
+            elif key != "seq":
+                for id in part:
+                    add(RECV if key == "recv" else RECV_AGAIN, "", owner, id)
+    return columns
+
+
+def _timestamp(time: Any) -> tuple[int, Any]:
+    """A float has the digits that JSON would give it."""
+    if isinstance(time, bool) or not isinstance(time, (int, float)) or time - time != 0:
+        raise TypeError(f"the clock gave {time!r}, which is no finite number")
+    text = float.__repr__(time) if isinstance(time, float) else int.__repr__(time)
+    return (TS, Decimal(text)) if _FIXED_POINT.fullmatch(text) else (ANY_TS, text)
+
+
+def _lanes(kind: int, name: str, entries: list[Any], strings: _Strings) -> tuple[int, bytes]:
+    if kind == TS:
+        places = max((-int(time.as_tuple().exponent) for time in entries if type(time) is Decimal), default=0)
+        if not places:
+            return 0, _delta(list(map(int, entries)))
+        ratios = (time.as_integer_ratio() for time in entries)
+        floors, fractions = zip(*(divmod(above * 10**places // below, 10**places) for above, below in ratios))
+        return places, _delta(floors) + _plain(fractions)
+    if kind == ANY_TS:
+        return 0, _texts(entries)
+    if kind == LABEL:
+        return 0, _plain([strings[label] for label in entries])
+    if kind == SEND:
+        return 0, _ids([it["id"] for it in entries], strings) + _plain([strings[it["to"]] for it in entries])
+    if kind in (RECV, RECV_AGAIN):
+        return 0, _ids(entries, strings)
+    return _patches(name, entries, strings) if kind == MAP else _values(name, entries, strings)
+
+
+def _values(name: str, values: list[Any], strings: _Strings) -> tuple[int, bytes]:
+    types = set(map(type, values))
+    if len(types) > 1:
+        raise TypeError(f"{name} has values of two types")
+    if int in types:
+        return TYPES[int], _delta(values)
+    if str in types:
+        return TYPES[str], _plain([strings[value] for value in values])
+    return TYPES[bool] if values else UNTYPED, _plain(values)
+
+
+def _patches(name: str, patches: list[Any], strings: _Strings) -> tuple[int, bytes]:
+    operations, integers, others, values = [], [], [], []
+    for patch in patches:
+        if patch is None:
+            operations.append(DECLARE)
+            continue
+        key, value = patch
+        if _NUMBER.fullmatch(key):
+            integers.append(int(key))
+            operations.append(0 + (value is None))
+        else:
+            others.append(strings[key])
+            operations.append(2 + (value is None))
+        if value is not None:
+            values.append(value)
+    type_, lane = _values(name, values, strings)
+    return type_, _plain(operations) + _delta(integers) + _plain(others) + lane
+
+
+def _ids(ids: list[str], strings: _Strings) -> bytes:
+    forms, steps, whole = [], [], []
+    counters: dict[str, int] = {}
+    for id in ids:
+        prefix = id.rstrip("0123456789")
+        digits = id[len(prefix):]
+        if _NUMBER.fullmatch(digits) and not _RANDOM_ID.fullmatch(id):
+            counter = int(digits)
+            step = counter - counters.get(prefix, 0)
+            counters[prefix] = counter
+            forms.append(1 + strings[prefix])
+            steps.append(step << 1 ^ step >> 63)
+        else:
+            forms.append(0)
+            whole.append(id)
+    return _plain(forms) + _plain(steps) + _texts(whole)
+
+
+def _texts(texts: list[str]) -> bytes:
+    encoded = list(map(str.encode, texts))
+    return _plain(list(map(len, encoded))) + b"".join(encoded)
+
+
+def _plain(values: Sequence[int]) -> bytes:
+    if not values:
+        return b""
+    least = min(values)
+    return _lane(least, [value - least for value in values])
+
+
+def _delta(values: Sequence[int]) -> bytes:
+    if not values:
+        return b""
+    steps = map(sub, values, chain(values[:1], values))
+    return _lane(values[0], [(step << 1 ^ -(step >> 63 & 1)) & _MASK for step in steps])
+
+
+def _lane(start: int, offsets: list[int]) -> bytes:
+    width = (max(offsets).bit_length() + 7) // 8
+    words = struct.pack(f"<{len(offsets)}Q", *offsets)
+    return b"".join([varint(start << 1 ^ start >> 63), bytes((width,)), *(words[plane::8] for plane in range(width))])
