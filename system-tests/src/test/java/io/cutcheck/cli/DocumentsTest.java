@@ -92,7 +92,11 @@ class DocumentsTest {
   void theExampleInGoDoesNotEraseALogThatIsThere() throws Exception {
     assumeTrue(!bash("command -v go").isEmpty(), "this needs go");
     String example =
-        Document.read("docs/writing-logs.md").blocksTagged("go").findFirst().orElseThrow();
+        Document.read("docs/writing-logs.md")
+            .blocksTagged("go")
+            .filter(it -> it.contains("NewLog"))
+            .findFirst()
+            .orElseThrow();
     String restart = "a = NewLog(\"from-go\", \"a\", Keys{}); a.End()";
     Files.writeString(folder.resolve("restart.go"), example.replace("a.End()", restart));
     assertThat(bash("go run restart.go 2>&1")).contains("file exists");

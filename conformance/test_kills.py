@@ -1,0 +1,120 @@
+"""Writers are killed with SIGKILL, and their logs are sealed or resumed by every library."""
+
+import json
+import random
+import shutil
+import time
+
+import pytest
+from conftest import LANGUAGES, tell
+from test_cases import say
+
+
+def events(first, last):
+    return [command for n in range(first, last + 1) for command in (say("set", "x", n), "event")]
+
+
+def values_of(lines):
+    return [line["set"]["x"] for line in lines if "x" in line.get("set", ())]
+
+
+def sealed_length(run, language):
+    run.play(language, ["seal"])
+    return json.loads((run.folder / "manifest.json").read_text())["processes"]["a"]
+
+
+def test_a_kill_at_any_moment_loses_no_finished_event(run, language):
+    seed = random.getrandbits(32)
+    rng = random.Random(seed)
+    lives = []
+    for life in range(24):
+        # Every other life begins with an event that is larger than the tape.
+        first = life * 4_000_000 + 1 + life % 2
+        with run.start(language, [say("resume", "a"), f"spin {first}"]) as driver:
+            try:
+                assert driver.stdout.readline() == b"ok\n"
+                said = driver.stdout.read(rng.choice([0, rng.randrange(9_000)]))
+                time.sleep(rng.random() / 1000)
+            finally:
+                driver.kill()
+            said += driver.stdout.read()
+        assert set(said) <= set(b".")
+        lives.append((first, len(said)))
+        if life % 3 == 0:
+            run.play(LANGUAGES[life % 4], ["seal"])
+            (run.folder / "manifest.json").unlink()
+
+    unsealed = run.lines()
+    values = values_of(unsealed)
+    for first, finished in lives:
+        logged = [x for x in values if first <= x < first + 3_000_000]
+        assert logged in (list(range(first, first + finished + more)) for more in (0, 1)), f"seed {seed}"
+    assert sealed_length(run, language) == len(values) + len(lives) - 1
+    assert run.lines() == unsealed
+    assert run.check("--strict").returncode == 0
+
+
+def test_a_log_without_its_tape_is_rejected(run, language):
+    run.play_and_kill(language, [say("open", "a"), *events(1, 3)])
+    (run.folder / "a.cut.tape").unlink()
+    assert "truncated" in (done := run.check()).stdout + done.stderr and done.returncode
+    for other in LANGUAGES:
+        assert "tape is damaged or missing" in run.answers(other, ["seal"])[0]
+
+
+@pytest.fixture
+def killed(run):
+    """The bytes of a log whose three events are on its tape, of that tape, and of the log once it is sealed."""
+    run.play_and_kill("go", [say("open", "a"), *events(1, 3)])
+    log, tape = ((run.folder / name).read_bytes() for name in ("a.cut", "a.cut.tape"))
+    run.play("go", ["seal"])
+    return log, tape, (run.folder / "a.cut").read_bytes()
+
+
+def leave(run, log, tape):
+    shutil.rmtree(run.folder)
+    run.folder.mkdir()
+    (run.folder / "a.cut").write_bytes(log)
+    (run.folder / "a.cut.tape").write_bytes(tape)
+
+
+def test_what_a_killed_writer_or_sealer_was_appending_is_cut_off(run, language, killed):
+    log, tape, whole = killed
+    torn = [log + b"\x20\0\0\0" + bytes(length) for length in (0, 9, 36)]
+    for left in *torn, whole[:len(log) + 1], whole[:-1], whole:
+        leave(run, left, tape)
+        assert sealed_length(run, language) == 3
+        assert (run.folder / "a.cut").read_bytes() == whole
+
+
+def test_a_log_that_was_killed_while_it_started_has_no_event(run, language, killed):
+    log, tape, _ = killed
+    for left in (b"", b""), (log[:12], tape[:8] + bytes(4088)):
+        leave(run, *left)
+        assert sealed_length(run, language) == 0
+        assert run.lines() == []
+
+
+def test_a_damaged_log_or_tape_is_refused_and_kept(run, language, killed):
+    log, tape, whole = killed
+
+    def flipped(data, at):
+        return data[:at] + bytes([data[at] ^ 1]) + data[at + 1:]
+
+    stale = tape[:8] + bytes(len(tape) - 8)
+    damages = [(log[:-1], tape), (flipped(log, 20), tape), (whole, stale), (log, tape[:40]), (log, tape[:12])]
+    for damaged in damages + [(log, flipped(tape, at)) for at in (0, 8, 11, 24, 40)]:
+        leave(run, *damaged)
+        assert "damaged" in run.answers(language, ["seal"])[0]
+        assert (run.folder / "a.cut").read_bytes() == damaged[0]
+        assert sorted(path.name for path in run.folder.iterdir()) == ["a.cut", "a.cut.tape"]
+
+
+def test_an_event_that_comes_after_the_seal_is_not_lost_in_silence(run, language):
+    with run.start(language, [say("open", "a"), *events(1, 1)]) as driver:
+        assert [driver.stdout.readline() for _ in range(2)] == [b"ok\n"] * 2
+        run.play("go", ["seal"])
+        tell(driver, events(2, 2))
+        driver.stdout.readline()
+        driver.kill()
+    assert run.check().returncode

@@ -1,0 +1,181 @@
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{fs, io};
+
+use crate::open_block::OpenBlock;
+use crate::taped_log::TapedLog;
+use crate::{refusal, with_ending, Event, LACKS_AN_EVENT};
+
+/// The log of one process. Killing the process loses no event whose call has returned. After an
+/// error or a panic in a call it takes no more, and its run is rejected. Threads share it in a `Mutex`.
+pub struct Log {
+    /// The file's path, without its ending.
+    stem: PathBuf,
+    file: TapedLog,
+    event: Event,
+    is_open: bool,
+}
+
+/// Marks a log as lacking an event, unless it is told in time that the event was written.
+struct Unwritten<'a>(&'a Path);
+
+impl Drop for Unwritten<'_> {
+    fn drop(&mut self) {
+        let mark = with_ending(self.0, LACKS_AN_EVENT);
+        // On a full disk a rename may still work.
+        let _ = fs::write(&mark, "").or_else(|_| fs::rename(with_ending(self.0, ".cut"), mark));
+    }
+}
+
+impl Log {
+    /// Starts a new log in the folder of a run. The closure gives the variables their first values.
+    pub fn open(
+        folder: impl AsRef<Path>,
+        name: &str,
+        initial: impl FnOnce(&mut Event) -> &mut Event,
+    ) -> io::Result<Log> {
+        Log::start(folder.as_ref(), name, false, initial)
+    }
+
+    /// As `open`, for a process that may have been killed. If its log exists, that goes on with an
+    /// event labelled `restart`, which the closure describes. What that leaves out keeps its value.
+    pub fn resume(
+        folder: impl AsRef<Path>,
+        name: &str,
+        state: impl FnOnce(&mut Event) -> &mut Event,
+    ) -> io::Result<Log> {
+        Log::start(folder.as_ref(), name, true, state)
+    }
+
+    fn start(
+        folder: &Path,
+        name: &str,
+        may_exist: bool,
+        state: impl FnOnce(&mut Event) -> &mut Event,
+    ) -> io::Result<Log> {
+        let (stem, file) = open_file(folder, name, may_exist).map_err(|why| {
+            // The caller may go on without the log. No process can have this name, so the run is rejected.
+            let shown = if is_process_name(name) {
+                name
+            } else {
+                "a misnamed log"
+            };
+            let _ = fs::write(
+                folder.join(format!("{shown} could not be started.jsonl")),
+                "",
+            );
+            io::Error::new(
+                why.kind(),
+                format!("{}.cut: {why}", folder.join(name).display()),
+            )
+        })?;
+        let is_init = file.in_file.size == 0;
+        let id_prefix = if is_init {
+            format!("{name}#")
+        } else {
+            format!("{name}#{}.", file.in_file.events + 1)
+        };
+        let event = Event {
+            block: OpenBlock::new(),
+            id_prefix,
+            messages: 0,
+            is_init,
+            has_time: false,
+            refusal: None,
+        };
+        let mut log = Log {
+            stem,
+            file,
+            event,
+            is_open: true,
+        };
+        log.event(|e| state(if is_init { e } else { e.label("restart") }))?;
+        log.event.is_init = false;
+        Ok(log)
+    }
+
+    /// Logs one event, all of which happens at once. Log a send before sending.
+    pub fn event(&mut self, describe: impl FnOnce(&mut Event) -> &mut Event) -> io::Result<()> {
+        self.require_complete()?;
+        self.is_open = false;
+        let unwritten = Unwritten(&self.stem);
+        self.event.has_time = false;
+        describe(&mut self.event);
+        write(&mut self.event, &mut self.file).map_err(|why| {
+            io::Error::new(
+                why.kind(),
+                format!("{}.cut lacks an event: {why}", self.stem.display()),
+            )
+        })?;
+        std::mem::forget(unwritten);
+        self.is_open = true;
+        Ok(())
+    }
+
+    /// Ends the log. One that is just dropped keeps its events, but has no `end`.
+    pub fn close(mut self) -> io::Result<()> {
+        self.require_complete()?;
+        self.is_open = false;
+        self.file.end(&self.event.block)
+    }
+
+    fn require_complete(&self) -> io::Result<()> {
+        if self.is_open {
+            return Ok(());
+        }
+        Err(refusal(format!(
+            "{}.cut lacks an event",
+            self.stem.display()
+        )))
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if self.is_open {
+            // If this fails, the tape still has the events.
+            let _ = self.file.flush(&self.event.block);
+        }
+    }
+}
+
+fn write(event: &mut Event, file: &mut TapedLog) -> io::Result<()> {
+    if !event.has_time {
+        event.at(SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .map_or(0, |time| time.as_millis() as i64));
+    }
+    event
+        .refusal
+        .take()
+        .map_or_else(|| event.block.merge_patches(), Err)
+        .map_err(refusal)?;
+    if event.is_init {
+        file.end_init(&mut event.block)
+    } else {
+        file.end_event(&mut event.block)
+    }
+}
+
+fn open_file(folder: &Path, name: &str, may_exist: bool) -> io::Result<(PathBuf, TapedLog)> {
+    fs::create_dir_all(folder)?;
+    let stem = folder.canonicalize()?.join(name);
+    if !is_process_name(name) {
+        return Err(refusal(
+            "a process name must match [A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}".into(),
+        ));
+    }
+    if with_ending(&stem, LACKS_AN_EVENT).exists() {
+        return Err(refusal("it lacks an event".into()));
+    }
+    let file = TapedLog::open(with_ending(&stem, ".cut"), may_exist)?;
+    Ok((stem, file))
+}
+
+fn is_process_name(name: &str) -> bool {
+    name.len() <= 128
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name
+            .chars()
+            .all(|c| c.is_ascii_alphanumeric() || "_.:@-".contains(c))
+}
