@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * One column of a {@link PartialTrace}: an append-only list of entries, each a position (a state,
  * an event or a message) and a value. Positions never fall, but for timestamps.
@@ -11,7 +14,9 @@ final class ColumnBuilder extends RecordBuffer {
   private static final int GAP_BITS = 9;
   private static final int GAP_MASK = (1 << GAP_BITS) - 1;
   private static final int FULL_BYTES = Integer.BYTES + Long.BYTES;
-  private static final int BATCH = 512;
+
+  /** In the place of an entry, stands for the next of the stretches. */
+  private static final int STRETCH = -1;
 
   final PartialTrace part;
   final String name;
@@ -33,6 +38,7 @@ final class ColumnBuilder extends RecordBuffer {
 
   long epoch;
 
+  private final List<EntryStretch> stretches = new ArrayList<>(0);
   private int size;
   private int lastPosition = -1;
   private long lastValue;
@@ -51,48 +57,30 @@ final class ColumnBuilder extends RecordBuffer {
     firstValue = line;
   }
 
-  /** Adds entries whose positions are the owners plus the offset. */
+  /** Adds entries whose positions are the owners, which never fall, plus the offset. */
   void addAll(int[] owners, int offset, long[] values, int count) {
-    for (int done = 0; done < count; ) {
-      done = addBriefly(owners, offset, values, done, count);
-      if (done < count) {
-        add(owners[done] + offset, values[done]);
-        done++;
+    for (int from = 0; from < count; from += EntryStretch.MOST) {
+      int some = Math.min(count - from, EntryStretch.MOST);
+      if (some >= EntryStretch.FEWEST && EntryStretch.fit(owners, from, some)) {
+        add(new EntryStretch(part.allocator, owners, offset, values, from, some));
+        lastPosition = owners[from + some - 1] + offset;
+        lastValue = values[from + some - 1];
+      } else {
+        for (int i = from; i < from + some; i++) {
+          add(owners[i] + offset, values[i]);
+        }
       }
     }
   }
 
-  /** Stops before an entry that needs more than four bytes, or a new block; returns which. */
-  private int addBriefly(int[] owners, int offset, long[] values, int from, int count) {
-    int to = from + Math.clamp((limit - end - Integer.BYTES) / Integer.BYTES, 0, count - from);
-    byte[] target = bytes;
-    int at = end;
-    int owner = lastPosition - offset;
-    long value = lastValue;
-    long low = least;
-    long high = greatest;
-    int i = from;
-    for (; i < to; i++) {
-      int gap = owners[i] - owner;
-      long change = values[i] - value;
-      int entry = ((int) change << GAP_BITS | gap) << 1;
-      if (gap >>> GAP_BITS != 0 || entry >> GAP_BITS + 1 != change) {
-        break;
-      }
-      ByteWords.putWord(target, at, entry);
-      at += Integer.BYTES;
-      owner += gap;
-      value += change;
-      low = Math.min(low, value);
-      high = Math.max(high, value);
-    }
-    end = at;
-    lastPosition = owner + offset;
-    lastValue = value;
-    least = low;
-    greatest = high;
-    size += i - from;
-    return i;
+  private void add(EntryStretch stretch) {
+    reserve(Long.BYTES);
+    ByteWords.putWord(bytes, end, STRETCH);
+    end += Integer.BYTES;
+    stretches.add(stretch);
+    least = Math.min(least, stretch.least);
+    greatest = Math.max(greatest, stretch.greatest);
+    size += stretch.count;
   }
 
   void add(int position, long value) {
@@ -144,7 +132,7 @@ final class ColumnBuilder extends RecordBuffer {
     return greatest;
   }
 
-  /** Takes entries a few hundred at a time, in arrays that are reused. */
+  /** Takes entries a few thousand at a time, in arrays that are reused. */
   interface BatchReader {
     /** The index is that of the batch's first entry. */
     void read(int index, int[] positions, long[] values, int count);
@@ -157,11 +145,17 @@ final class ColumnBuilder extends RecordBuffer {
    * @param offset is added to each position
    */
   void read(int firstIndex, int offset, BatchReader reader) {
-    var batch = new Batch(Math.min(size, BATCH), offset - 1);
+    var batch = new Batch(Math.min(size, EntryStretch.MOST), offset - 1);
     int index = firstIndex;
+    int stretch = 0;
     for (SlabAllocator.Block block : blocks()) {
       for (int at = block.from(); at < block.to(); index += batch.count) {
-        at = batch.decode(block.bytes(), at, block.to(), offset);
+        if ((int) ByteWords.word(block.bytes(), at) == STRETCH) {
+          batch.decode(stretches.get(stretch++), offset);
+          at += Integer.BYTES;
+        } else {
+          at = batch.decode(block.bytes(), at, block.to(), offset);
+        }
 
         reader.read(index, batch.positions, batch.values, batch.count);
       }
@@ -181,7 +175,14 @@ final class ColumnBuilder extends RecordBuffer {
       lastPosition = positionBefore;
     }
 
-    /** Returns the place after the last entry that fits. */
+    void decode(EntryStretch stretch, int offset) {
+      stretch.read(offset, positions, values);
+      count = stretch.count;
+      lastPosition = positions[count - 1];
+      lastValue = values[count - 1];
+    }
+
+    /** Returns the place after the last entry that fits, and comes before any stretch. */
     int decode(byte[] bytes, int from, int to, int offset) {
       int at = from;
       int position = lastPosition;
@@ -193,6 +194,8 @@ final class ColumnBuilder extends RecordBuffer {
           position += entry >>> 1 & GAP_MASK;
           value += entry >> GAP_BITS + 1;
           at += Integer.BYTES;
+        } else if (entry == STRETCH) {
+          break;
         } else {
           position = offset + (entry >>> 1);
           value = ByteWords.word(bytes, at + Integer.BYTES);

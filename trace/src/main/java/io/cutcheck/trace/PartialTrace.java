@@ -51,6 +51,7 @@ final class PartialTrace implements LineSink {
     }
   }
 
+  private final BlockColumn changes = new BlockColumn();
   private final int eventLimit;
   private int process = -1;
   private int eventCount;
@@ -156,6 +157,14 @@ final class PartialTrace implements LineSink {
     eventCount += events;
     number += events;
     eventsByProcess[process] = number - 1;
+  }
+
+  /** Room for a map's changes on their way to its column. */
+  BlockColumn changesFor(int count) {
+    changes.kind = BlockColumn.Kind.VARIABLE;
+    changes.size = count;
+    changes.makeRoom(size -> 2 * size);
+    return changes;
   }
 
   List<MessageIds> ids() {

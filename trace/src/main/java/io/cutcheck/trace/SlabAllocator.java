@@ -13,6 +13,8 @@ final class SlabAllocator {
 
   private byte[] slab = new byte[ByteWords.SLACK];
   private int used;
+  private char[] chars = {};
+  private int usedChars;
 
   Block allocate(int size) {
     if (size > LARGEST_SLAB / 4) {
@@ -24,5 +26,19 @@ final class SlabAllocator {
     }
     used += size;
     return new Block(slab, used - size, used);
+  }
+
+  /** Returns where they start in {@link #chars}. The count must be far below a slab's. */
+  int allocateChars(int count) {
+    if (usedChars + count > chars.length) {
+      chars = new char[Math.min(4 * chars.length + count, LARGEST_SLAB / Character.BYTES)];
+      usedChars = 0;
+    }
+    usedChars += count;
+    return usedChars - count;
+  }
+
+  char[] chars() {
+    return chars;
   }
 }
