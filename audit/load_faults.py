@@ -10,7 +10,7 @@ from record import now
 
 class LoadFaults(Faults):
     def flood(self, machine):
-        """Far more uploads than one node can check, so that it passes them on or refuses them."""
+        """Far more uploads than one node can check."""
         until = now() + self.rng.uniform(6, 12)
 
         def crowd(rng):
@@ -22,7 +22,7 @@ class LoadFaults(Faults):
             list(pool.map(crowd, [random.Random(self.rng.random()) for _ in range(24)]))
 
     def flood_and_loss(self, machine):
-        """While it passes uploads on, two machines are struck in turn: its peers, or itself."""
+        """While it stores more uploads than it can check, two machines are struck in turn: its peers, or itself."""
         with ThreadPoolExecutor(1) as beside:
             flood = beside.submit(self.flood, machine)
             struck = [self.rng.choice([machine, *self.rng.sample(self.lab.others(machine), 2)]) for _ in range(2)]

@@ -27,6 +27,8 @@ import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.cluster.upload.ArrivedUpload;
+import io.cutcheck.cluster.upload.PackReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.meter.SafePoint;
@@ -101,9 +103,10 @@ boolean isReady() {
   Report check(String run, byte[] tar) throws IOException, InterruptedException {
     Call call = Call.at(catalog.barrier());
     var targets = catalog.read(new UploadTargets(List.of(run), "night", "suite", false, Map.of()));
-    var upload = new UploadRequest(call, run, SuiteChoice.of("suite"), "night", Map.of(), tasks.random().nextLong(), null);
+    var upload = new UploadRequest(call, run, SuiteChoice.of("suite"), "night", Map.of(), tasks.random().nextLong(), true, false);
     try (var received = store.scratch().upload(out -> out.write(tar))) {
-      services.uploads().accept(upload, targets.places().getFirst().run(), received, () -> false);
+      var arrived = new ArrivedUpload(upload, targets.places().getFirst().run(), received, null, tasks.clock().nanoTime());
+      services.uploads().finish(arrived, PackReceipt.LEFT_OUT, () -> false);
     }
     var found = catalog.read(new CheckByName(run, "suite")).orElseThrow();
     return services.reports().await(found, Duration.ofMinutes(5)).orElseThrow();

@@ -6,7 +6,7 @@
   cpu    all the nodes' CPU for a run, against that of `cutcheck check` on one core
   adhoc  a conjunctive query on a run in no cache: against `zstd -t`, and under full load against idle
   skew   throughput with 80% of the uploads sent to one node, against even traffic before and after.
-         A suite of one cheap query is the harder test, as that node must then pass on more a second
+         A suite of one cheap query is the harder test, as that node must then store more a second
   kill   at 70% load, what killing ZooKeeper's leader adds to the slowest 1% of waits. Then the same for
          another node and for the next leader, each 5 s after the last victim's return
 
@@ -76,12 +76,6 @@ class Cluster:
     def cpu_seconds(self):
         fields = [pathlib.Path(f"/proc/{node['pid']}/stat").read_text().split() for node in self.nodes]
         return sum(int(f[13]) + int(f[14]) for f in fields) / os.sysconf("SC_CLK_TCK")
-
-    def passed_on(self):
-        """The part of all uploads so far that the node which got them passed on."""
-        lines = "".join(self.call(node, "GET", "/metrics") for node in range(len(self.nodes))).splitlines()
-        total = lambda name: sum(float(line.split()[-1]) for line in lines if line.startswith(name))
-        return total("cutcheck_uploads_passed_on_total") / total("cutcheck_uploads_total")
 
     def leader(self):
         url = next(node["url"] for node in self.call(0, "GET", "/v1/cluster")["nodes"] if node.get("leader"))
@@ -204,7 +198,7 @@ def measure(night, only, local_cpu, zstd_seconds):
     night.flat_out(night.any_node)  # Lets the compilers finish.
     before = night.flat_out(night.any_node)
     even, cpu = before.rate, before.cpu
-    print(f"even: {even:.2f} runs/s, {3600 * even / night.size:.0f} runs an hour a core, {night.cluster.passed_on():.0%} passed on", flush=True)
+    print(f"even: {even:.2f} runs/s, {3600 * even / night.size:.0f} runs an hour a core", flush=True)
     if "cpu" in only:
         print(f"cpu: {cpu:.2f} s a run, {local_cpu:.2f} s locally: ratio {cpu / local_cpu:.2f}", flush=True)
     if "skew" in only:

@@ -48,7 +48,7 @@ def compressed(cluster):
     return put(cluster, 10_000)
 
 
-def passed_on(cluster):
+def for_others(cluster):
     return put(cluster, 3000, node=3)
 
 
@@ -127,7 +127,7 @@ def sweep(cluster, trial):
 
 @pytest.fixture(scope="module")
 def four(tmp_path_factory):
-    """The last is drained, so it passes every upload on, and must fetch whatever is read through it."""
+    """The last is drained, so it has others store every upload, and must fetch whatever is read through it."""
     with Cluster(tmp_path_factory.mktemp("four"), 4, 0) as cluster:
         cluster.start()
         cluster.insist("PUT", "/v1/suites/s", SUITE)
@@ -136,7 +136,7 @@ def four(tmp_path_factory):
 
 
 @each_fault
-@pytest.mark.parametrize("way", [small, large, compressed, passed_on, repeated, many, bucket_folder, bucket_tar])
+@pytest.mark.parametrize("way", [small, large, compressed, for_others, repeated, many, bucket_folder, bucket_tar])
 def test_uploads_and_their_reports(four, way, fault):
     def trial(chance):
         four.plan(fault, chance)

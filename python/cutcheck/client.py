@@ -15,6 +15,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import warnings
+import zlib
 from pathlib import Path
 
 from .receipts import Receipts
@@ -25,6 +26,7 @@ _WAIT_SECONDS = 20
 _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a load balancer, other nodes answer the probes.
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
+_SHUNNED_SECONDS = 60
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
 _API_VERSION = "4"
 _RETRIED_STATUSES = (429, 502, 503, 504)
@@ -55,6 +57,7 @@ class Client:
         urls = servers.split(",") if isinstance(servers, str) else servers
         self._servers = [url.strip().rstrip("/") for url in urls]
         self._current = 0
+        self._shunned_until = {}
         self._token = (token or os.environ.get("CUTCHECK_TOKEN", "")).strip()
         if not (self._token.isascii() and self._token.isprintable()):  # http.client would quote it in its own error.
             raise ValueError("a token is one line of printable ASCII")
@@ -74,9 +77,10 @@ class Client:
         """Stores a version that leaves the name's meaning alone, and returns that version's name."""
         return self._store_suite("POST", toml, name, "drafts")
 
-    def upload(self, run, logs, *, suite=None, batch=None, ignore=()):
-        """Stores a folder or tar of logs as a run. Returns once the cluster has it safely.
+    def upload(self, run, logs, *, suite=None, batch=None, ignore=(), wait=True):
+        """Stores a folder or tar of logs as a run. Returns once the cluster has it safely, and has validated it.
 
+        wait: if false, it returns once the run is safe. A rejection is then raised by `report`, and fails the batch.
         ignore: patterns of files in a folder that hold no logs, as --ignore takes them.
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
@@ -95,11 +99,14 @@ class Client:
                 self._tell_batch(batch, url)
                 raise
             try:
+                self._turn_to(run)
                 answer = self._call("PUT", url, archive, "application/x-tar")
             except ClusterError as error:
                 if error.status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:  # A proxy's refusal, which no node has seen.
                     self._tell_batch(batch, url)
                 raise
+        if wait and "sha256" in (answer or {}):  # Only a 202 has that.
+            self._await_validation(run, answer["sha256"])
         for warning in (answer or {}).get("warnings", ()):
             warnings.warn(f"{run}: {warning}", stacklevel=2)
 
@@ -135,6 +142,18 @@ class Client:
     def batch_summary(self, batch, suite):
         """Returns, for each query, how many of the batch's runs have each status, and which."""
         return self._call("GET", _url("batches", batch, "checks", suite))
+
+    def _turn_to(self, run: str) -> None:
+        """The node that gets a run stores it, so runs are spread by their names, over the servers that have not just failed."""
+        sound = [at for at in range(len(self._servers)) if time.monotonic() >= self._shunned_until.get(at, 0)]
+        if sound:
+            self._current = sound[zlib.crc32(run.encode(errors="replace")) % len(sound)]
+
+    def _await_validation(self, run: str, sha256: str) -> None:
+        deadline = time.monotonic() + self._timeout
+        while not self._call("GET", _url("runs", run, "validation", sha256=sha256, wait=_WAIT_SECONDS))["validated"]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{run} is stored, and still not validated after {self._timeout} s")
 
     def _tell_batch(self, batch: "str | None", url: str) -> None:
         """It gets something to reject instead of the run, lest it pass without that."""
@@ -179,6 +198,7 @@ class Client:
                     patience *= 4
             if time.monotonic() + pause > deadline:
                 raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
+            self._shunned_until[self._current] = time.monotonic() + _SHUNNED_SECONDS
             self._current = (self._current + 1) % len(self._servers)
             time.sleep(pause)
 
@@ -191,6 +211,7 @@ class Client:
         if body:
             request.add_header("Content-Type", content_type)
         if isinstance(body, Path):
+            request.add_header("Prefer", "respond-async")
             with body.open("rb") as request.data:
                 request.add_header("Content-Length", str(body.stat().st_size))
                 return self._answer(server, request, silence, patience)

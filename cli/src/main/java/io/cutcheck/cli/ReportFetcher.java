@@ -212,13 +212,20 @@ final class ReportFetcher implements AutoCloseable {
     if (spool.has(run)) {
       return spool.get(run);
     }
-    return wanted.await
-        ? cluster.awaitReport(run, stored.sha256(), wanted.suite, wanted.proofs)
+    if (wanted.await) {
+      return cluster.awaitReport(run, stored.sha256(), wanted.suite, wanted.proofs);
+    }
+    // The exit code tells of rejected runs also if nobody waits for the verdicts.
+    return cluster.validated(run, stored) instanceof UploadResult.Rejected rejected
+        ? rejected.report()
         : cluster.report(run, wanted.suite, 0, false);
   }
 
   /** The cluster's report is about the first upload of these logs. */
   private static ObjectNode withWarnings(ObjectNode report, List<String> ofThisUpload) {
+    if (report.has("rejected")) {
+      return report;
+    }
     ArrayNode warnings = report.withArrayProperty("warnings");
     List<String> known = warnings.valueStream().map(JsonNode::asText).toList();
     ofThisUpload.stream().filter(warning -> !known.contains(warning)).forEach(warnings::add);

@@ -171,11 +171,11 @@ final class RunSender implements AutoCloseable {
     requireRunning();
     var results = new LinkedHashMap<Delivery, NamedResult>();
     for (Delivery run : some) {
-      results.put(run, upload(run));
+      results.put(run, uploader.validated(upload(run)));
     }
     for (Delivery run : some.subList(0, some.size() - 1)) {
       if (results.get(run).result() instanceof UploadResult.Rejected) {
-        upload(run);
+        uploader.validated(upload(run));
       }
     }
     results.forEach((run, result) -> run.upload().complete(result));

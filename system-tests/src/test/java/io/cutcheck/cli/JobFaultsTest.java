@@ -157,7 +157,7 @@ class JobFaultsTest {
   }
 
   @Test
-  void aBusyNodePassesUploadsOn() throws Exception {
+  void otherNodesCheckWhatOneNodeIsSent() throws Exception {
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3, "--cores", "1");
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Sample run = Sample.of(folder, "run", Recipe.of(1, 16, 300_000));
@@ -169,12 +169,14 @@ class JobFaultsTest {
       for (Future<Api.Answer> upload : uploads.toList()) {
         upload.get().is(201);
       }
-      assertThat(hot.get("/metrics").text()).contains("cutcheck_uploads_passed_on_total");
+
       JsonNode expected = run.localReport().get("verdicts");
       for (String name : names) {
         JsonNode report = hot.get(name + "/checks/run?wait=100").is(200).json();
         assertThat(Sample.withoutStats(report).get("verdicts")).isEqualTo(expected);
       }
+      assertThat(cluster.api(1).get("/metrics").text() + cluster.api(2).get("/metrics").text())
+          .contains("cutcheck_verdicts_total");
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -110,6 +111,26 @@ public final class Traces {
       return files.warnings();
     } catch (BadLogException changed) {
       throw new RejectedRun(List.of(changed.at(null, 0)));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /**
+   * What can be told of a run without reading a log.
+   *
+   * @param memoryBytes as {@link #estimateMemory} gives it
+   * @param tags those of its manifest
+   */
+  public record Outline(long memoryBytes, Map<String, String> tags) {}
+
+  /** If this rejects the run, {@link #read} does so for the same problems. */
+  public static Outline outline(RunSource source, Limits limits) throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      files.examineOthers();
+      return new Outline(
+          MemoryEstimate.of(files.logs(), limits),
+          files.manifest() == null ? Map.of() : Manifest.read(files.manifest(), limits).tags());
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

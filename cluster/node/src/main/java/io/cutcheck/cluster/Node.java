@@ -136,7 +136,7 @@ public final class Node implements AutoCloseable {
       var files =
           new ForgottenFiles(
               settings.data(), bucket, catalog, peers.self().id(), store.scratch(), tasks.clock());
-      forgotten = new ForgottenRuns(catalog, store, files, services.intake());
+      forgotten = new ForgottenRuns(catalog, store, files, services.uploads());
       coordinators =
           new CoordinatorWatch(
               peers, tasks, () -> ready() && !(store.isShared() && store.status().unreachable()));

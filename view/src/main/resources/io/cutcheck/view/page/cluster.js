@@ -27,9 +27,8 @@ function searchRow(node, check) {
 }
 
 const STAGES = {
-  receiving: 'Receiving the tar', routing: 'Finding a node with room', forwarding: 'Fetching it from a busier node',
-  waiting_to_validate: 'Waiting to be validated', validating: 'Validating', storing: 'Storing, until acknowledged',
-  waiting_to_check: 'Waiting to be checked', reloading: 'Reading it again', checking: 'Checking',
+  receiving: 'Receiving the tar', storing: 'Storing', waiting_to_validate: 'Waiting for the validation, in a plain upload',
+  waiting_to_check: 'Waiting for a core', validating: 'Validating', reloading: 'Reading it again', checking: 'Checking',
   publishing: 'Publishing the verdicts',
 };
 

@@ -5,8 +5,6 @@ import static java.net.http.HttpRequest.BodyPublishers.ofByteArray;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.UploadOrigin;
@@ -28,7 +26,8 @@ import java.util.Set;
 
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
- * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}.
+ * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}. An upload is answered
+ * once it is stored, so it may yet be rejected.
  */
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
@@ -50,16 +49,22 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
         return new NamedResult(run, new UploadResult.Conflict(detail));
       }
       if (body.has("rejected")) {
-        ObjectNode report = JsonNodeFactory.instance.objectNode().put("run", run);
-        return new NamedResult(
-            run, new UploadResult.Rejected(report.set("rejected", body.get("rejected"))));
+        return new NamedResult(run, new UploadResult.Rejected(ClusterClient.rejection(run, body)));
       }
-      if (status != 200 && status != 201) {
+      if (status < 200 || status > 202) {
         throw new ClusterException(status, detail);
       }
       List<String> warnings = body.path("warnings").valueStream().map(JsonNode::asText).toList();
-      return new NamedResult(run, new UploadResult.Stored(status == 201, warnings, sha256));
+      return new NamedResult(
+          run,
+          new UploadResult.Stored(
+              status == 201 || body.path("created").asBoolean(), warnings, sha256));
     }
+  }
+
+  /** What an upload has come to once its run is validated. */
+  public NamedResult validated(NamedResult upload) throws IOException, InterruptedException {
+    return new NamedResult(upload.run, cluster.validated(upload.run, upload.result));
   }
 
   /** Uploads a folder or a tar. */
@@ -107,7 +112,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
       } catch (IOException | RejectedRun unreadable) {
         break;
       }
-      JsonNode answers = cluster.post(path, ofByteArray(tar.toByteArray())).path("runs");
+      JsonNode answers = cluster.postRuns(path, ofByteArray(tar.toByteArray())).path("runs");
       if (answers.size() != left.size()) {
         throw new ClusterException(0, "the answer is not about the runs that were sent");
       }
@@ -153,7 +158,8 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
             run,
             ofString(NO_TAR),
             withoutTags().options.parameters(true).add("origin", origin),
-            options.batch());
+            options.batch(),
+            false);
       }
     } catch (IOException untold) {
       why.addSuppressed(untold);
@@ -199,7 +205,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
       options.ignored().globs().forEach(glob -> parameters.add("ignore", glob));
     }
     try {
-      NamedResult result = cluster.put(run, tar, parameters, options.batch());
+      NamedResult result = cluster.put(run, tar, parameters, options.batch(), true);
       if (NameRule.isValid(run)) {
         return result;
       }

@@ -70,7 +70,10 @@ public final class ClusterClient implements AutoCloseable {
         .asText();
   }
 
-  /** Uploads a folder or a tar. The suite and the batch may be null. */
+  /**
+   * Uploads a folder or a tar, and waits until it is validated. The suite and the batch may be
+   * null.
+   */
   public UploadResult upload(String run, Path logs, String suite, String batch)
       throws IOException, InterruptedException {
     return upload(run, logs, new UploadOptions(suite, batch, Map.of(), false, IgnoredFiles.NONE));
@@ -78,9 +81,15 @@ public final class ClusterClient implements AutoCloseable {
 
   public UploadResult upload(String run, Path logs, UploadOptions options)
       throws IOException, InterruptedException {
+    return validated(run, store(run, logs, options));
+  }
+
+  /** Returns as soon as the run is stored. It may yet be rejected, which its report then tells. */
+  public UploadResult store(String run, Path logs, UploadOptions options)
+      throws IOException, InterruptedException {
     try (PackedRun packed = PackedRun.of(logs, options.ignored())) {
       QueryString parameters = options.parameters(false).add("origin", Origins.of(logs));
-      return put(run, packed.body(), parameters, options.batch()).result();
+      return put(run, packed.body(), parameters, options.batch(), true).result();
     } catch (RejectedRun e) {
       return UploadResult.rejected(run, e);
     }
@@ -97,15 +106,60 @@ public final class ClusterClient implements AutoCloseable {
         .toList();
   }
 
-  /** Sends one upload. The batch may be null. */
-  NamedResult put(String run, BodyPublisher tar, QueryString parameters, String batch)
+  /** What an upload has come to once its run is validated, however long that waits for a core. */
+  public UploadResult validated(String run, UploadResult upload)
       throws IOException, InterruptedException {
-    var response = servers.send("PUT", runPath(run) + parameters.add("batch", batch), tar);
+    while (upload instanceof UploadResult.Stored stored) {
+      ObjectNode state = validation(run, stored.sha256(), POLL_SECONDS);
+      if (state.has("rejected")) {
+        return new UploadResult.Rejected(state);
+      }
+      if (state.path("validated").asBoolean()) {
+        break;
+      }
+    }
+    return upload;
+  }
+
+  /** Whether the run with that hash, or else any, is {@code validated}; or its rejection. */
+  private ObjectNode validation(String run, String sha256, int waitSeconds)
+      throws IOException, InterruptedException {
+    var parameters = new QueryString().add("wait", waitSeconds).add("sha256", sha256);
+    var response = servers.send("GET", runPath(run) + "/validation" + parameters, noBody());
+    if (response.statusCode() == 404 && sha256 != null) {
+      throw new ClusterException(
+          0, "it was deleted after its upload, and its name may now have other logs");
+    }
+    return response.statusCode() == 422
+        ? rejection(run, JSON.readTree(response.body()))
+        : json(response);
+  }
+
+  /** As a report has it. */
+  static ObjectNode rejection(String run, JsonNode problem) {
+    return JSON.createObjectNode().put("run", run).set("rejected", problem.get("rejected"));
+  }
+
+  /**
+   * Sends one upload. The batch may be null.
+   *
+   * @param early whether it is to be answered before it is validated
+   */
+  NamedResult put(
+      String run, BodyPublisher tar, QueryString parameters, String batch, boolean early)
+      throws IOException, InterruptedException {
+    String path = runPath(run) + parameters.add("batch", batch);
+    var response = early ? servers.sendEarly("PUT", path, tar) : servers.send("PUT", path, tar);
     int status = response.statusCode();
     JsonNode body =
         status == 409 || status == 422 ? JSON.readTree(response.body()) : json(response);
     return NamedResult.of(
         body.path("run").asText(run), status, body, detail(response), sha256(response));
+  }
+
+  /** Sends a tar of runs, which is answered before they are validated. */
+  ObjectNode postRuns(String path, BodyPublisher tar) throws IOException, InterruptedException {
+    return json(servers.sendEarly("POST", path, tar));
   }
 
   /** Any POST that answers with a JSON object. */
@@ -118,7 +172,10 @@ public final class ClusterClient implements AutoCloseable {
     json(servers.send("PUT", runPath(run) + "/checks/" + escape(suite), noBody()));
   }
 
-  /** The report as it stands when nothing in it is running, or after so many seconds. */
+  /**
+   * The report as it stands when nothing in it is running, or after so many seconds. That of a run
+   * which was stored and then rejected has {@code rejected}, and no verdicts.
+   */
   public ObjectNode report(String run, String suite, int waitSeconds, boolean proofs)
       throws IOException, InterruptedException {
     return report(run, null, suite, waitSeconds, proofs);
@@ -129,9 +186,13 @@ public final class ClusterClient implements AutoCloseable {
       throws IOException, InterruptedException {
     String path = runPath(run) + "/checks/" + escape(suite) + "?wait=" + waitSeconds;
     var response = servers.send("GET", proofs ? path + "&proofs=true" : path, noBody());
-    if (sha256 != null && sha256(response) instanceof String found && !found.equals(sha256)) {
-      throw new ClusterException(
-          0, "it was deleted after its upload, and its name may now have other logs");
+    if (response.statusCode() == 422
+        || sha256 != null && sha256(response) instanceof String found && !found.equals(sha256)) {
+      ObjectNode state = validation(run, sha256, 0);
+      if (state.has("rejected")) {
+        return state;
+      }
+      throw new ClusterException(0, "its name has passed to another run after its upload");
     }
     return json(response);
   }

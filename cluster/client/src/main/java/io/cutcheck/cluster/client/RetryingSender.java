@@ -108,7 +108,13 @@ final class RetryingSender implements AutoCloseable {
    */
   HttpResponse<byte[]> send(String method, String path, BodyPublisher body)
       throws ClusterException, InterruptedException {
-    return send(method, path, body, BodyHandlers.ofByteArray());
+    return send(method, path, body, BodyHandlers.ofByteArray(), false);
+  }
+
+  /** The same for an upload that is to be answered as soon as it is stored. */
+  HttpResponse<byte[]> sendEarly(String method, String path, BodyPublisher body)
+      throws ClusterException, InterruptedException {
+    return send(method, path, body, BodyHandlers.ofByteArray(), true);
   }
 
   /** A GET whose body, if it succeeds, goes to the file. */
@@ -127,11 +133,12 @@ final class RetryingSender implements AutoCloseable {
                         StandardOpenOption.WRITE,
                         StandardOpenOption.CREATE,
                         StandardOpenOption.TRUNCATE_EXISTING),
-                    _ -> file.toFile().length() == 0 ? new byte[0] : "{}".getBytes(UTF_8)));
+                    _ -> file.toFile().length() == 0 ? new byte[0] : "{}".getBytes(UTF_8)),
+        false);
   }
 
   private HttpResponse<byte[]> send(
-      String method, String path, BodyPublisher body, BodyHandler<byte[]> reader)
+      String method, String path, BodyPublisher body, BodyHandler<byte[]> reader, boolean early)
       throws ClusterException, InterruptedException {
     long start = System.nanoTime();
     int silences = 0;
@@ -151,7 +158,8 @@ final class RetryingSender implements AutoCloseable {
                 method,
                 path,
                 body,
-                reader);
+                reader,
+                early);
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
@@ -259,9 +267,13 @@ final class RetryingSender implements AutoCloseable {
       String method,
       String path,
       BodyPublisher body,
-      BodyHandler<byte[]> reader)
+      BodyHandler<byte[]> reader,
+      boolean early)
       throws IOException, InterruptedException {
     var request = request(server, path).method(method, deadline.watching(body));
+    if (early) {
+      request.header("Prefer", ApiHeaders.RESPOND_ASYNC);
+    }
     if (!method.equals("GET") && path.startsWith("/v1/")) {
       HttpResponse<byte[]> position =
           exchange(

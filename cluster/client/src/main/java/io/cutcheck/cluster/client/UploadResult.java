@@ -32,7 +32,8 @@ public sealed interface UploadResult {
   }
 
   /**
-   * Acknowledged. Not {@code created} if the cluster had these logs already.
+   * Acknowledged, though perhaps not validated yet. Not {@code created} if the cluster had these
+   * logs already.
    *
    * @param warnings those of this upload, if other files lay beside the logs the first time
    * @param sha256 that of the stored run, or null if it is not known

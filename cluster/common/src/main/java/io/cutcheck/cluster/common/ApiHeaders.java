@@ -19,5 +19,8 @@ public final class ApiHeaders {
 
   public static final int API_VERSION = 4;
 
+  /** In an upload's {@code Prefer} (RFC 7240): it is to be answered before it is validated. */
+  public static final String RESPOND_ASYNC = "respond-async";
+
   private ApiHeaders() {}
 }

@@ -129,7 +129,10 @@ public record JobServices(
                             peers.leadsEnsemble() ? Capacity.Kind.LEADER : Capacity.Kind.NODE,
                             peers.isWorker() ? settings.cores() : 0,
                             settings.runMemoryBytes(),
-                            !warmUp.isDone()));
+                            // A proof or a diagram has no lease, and an upload's job would displace
+                            // it.
+                            !warmUp.isDone()
+                                || dispatcher.get().jobs() == 0 && scheduler.usesAllCores()));
     return new JobServices(
         scheduler,
         stages,

@@ -44,7 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 final class JobAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
-
   private static final Duration JUST_BEGUN = Duration.ofSeconds(2);
 
   private final QueuedJob job;
@@ -111,6 +110,7 @@ final class JobAttempt {
         permit.resize(TraceLoader.memoryToCheck(run, suite));
       }
     }
+    CrashPoint.UPLOAD_VALIDATED.reach();
     validation = reading.validation();
     return ValidationJob.is(id()) ? null : reading.trace();
   }

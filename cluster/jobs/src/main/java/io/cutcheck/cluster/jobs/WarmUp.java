@@ -54,10 +54,11 @@ public final class WarmUp {
 
   private static final int MOST_TRIES = 4;
   private static final Duration LONGEST_FOR_MEMORY = Duration.ofSeconds(2);
+  private static final Duration LONGEST_FOR_A_JOB = Duration.ofSeconds(10);
   private static final Duration LONGEST = Duration.ofSeconds(60);
   private static final Duration LONGEST_QUESTION = Duration.ofSeconds(6);
 
-  private record Rehearsal(RunRow run, Suite suite) {}
+  private record Rehearsal(CheckId id, RunRow run, Suite suite) {}
 
   /** The first few jobs that are no ad-hoc queries. */
   public record SuiteJobs() implements Query<List<JobRecord>> {
@@ -101,20 +102,23 @@ public final class WarmUp {
 
   /** Chooses a job now, and rehearses it in the background. */
   public void start(BackgroundTasks tasks) throws Unavailable {
-    Optional<Rehearsal> found = choose();
-    done = found.isEmpty();
-    found.ifPresent(job -> tasks.once("warming up", () -> warmUp(job, tasks.clock())));
+    done = catalog.readRecent(new SuiteJobs()).stream().noneMatch(this::isWorthIt);
+    if (!done) {
+      tasks.once("warming up", () -> warmUp(tasks.clock()));
+    }
   }
 
   private Optional<Rehearsal> choose() throws Unavailable {
     for (JobRecord job : catalog.readRecent(new SuiteJobs())) {
-      if (isLarge(job.run().facts())
-          && loader.fitsWithEase(job.run().facts())
-          && isHarmless(job.claim())) {
-        return Optional.of(new Rehearsal(job.run(), suites.of(job)));
+      if (isWorthIt(job) && isHarmless(job.claim())) {
+        return Optional.of(new Rehearsal(job.id(), job.run(), suites.of(job)));
       }
     }
     return Optional.empty();
+  }
+
+  private boolean isWorthIt(JobRecord job) {
+    return isLarge(job.run().facts()) && loader.fitsWithEase(job.run().facts());
   }
 
   /** Many events may take little memory, and few events with large maps much. */
@@ -127,21 +131,29 @@ public final class WarmUp {
     return claim.attempts() <= 1;
   }
 
-  private void warmUp(Rehearsal first, Clock clock) throws IOException, InterruptedException {
+  private void warmUp(Clock clock) throws IOException, InterruptedException {
     long start = clock.nanoTime();
     BooleanSupplier timeIsUp = () -> clock.hasElapsed(LONGEST, start);
     try {
-      // The run may be deleted meanwhile, so each pass looks for a job anew.
-      Optional<Rehearsal> job = Optional.of(first);
-      for (int passes = 0, tries = 0;
-          passes < PASSES && tries < MOST_TRIES && !timeIsUp.getAsBoolean();
-          tries++) {
-        passes += rehearse(job.orElse(first), timeIsUp) ? 1 : 0;
+      Optional<Rehearsal> job = choose();
+      // Just after a change of leader, every job under way is in doubt.
+      while (job.isEmpty() && !clock.hasElapsed(LONGEST_FOR_A_JOB, start)) {
+        clock.sleep(Duration.ofSeconds(1));
         job = choose();
       }
+      for (int passes = 0, tries = 0;
+          job.isPresent() && passes < PASSES && tries < MOST_TRIES && !timeIsUp.getAsBoolean();
+          tries++) {
+        Rehearsal last = job.get();
+        passes += rehearse(last, timeIsUp) ? 1 : 0;
+        // The run may be deleted meanwhile, so each pass looks for a job anew.
+        job = choose().or(() -> Optional.of(last));
+      }
+      job.ifPresent(
+          it ->
+              LOG.info("warmed up on {} in {} s", it.run().name(), clock.since(start).toSeconds()));
     } finally {
       done = true;
-      LOG.info("warmed up on {} in {} s", first.run().name(), clock.since(start).toSeconds());
     }
   }
 
@@ -159,7 +171,13 @@ public final class WarmUp {
   }
 
   private Void askAll(Rehearsal job, Permit permit) throws IOException {
-    Trace trace = loader.load(job.run(), false);
+    Trace trace =
+        job.run().isValidated()
+            ? loader.load(job.run(), false)
+            : RunValidator.read(job.id(), job.run(), loader).trace();
+    if (trace == null) {
+      throw new CancellationException("its logs are not valid");
+    }
     var checker = new Checker(trace);
     for (Question question : job.suite().questions()) {
       permit.beginQuestion(WorkClass.SPARE, TimeLimits.NONE);

@@ -53,6 +53,7 @@ public final class LeaseLoop {
   private volatile long lastAnswered;
   private volatile long answeredAtNanos;
   private Long lateAtNanos;
+  private Capacity offered;
 
   /**
    * @param starved whether the machine gets too little CPU
@@ -106,8 +107,11 @@ public final class LeaseLoop {
 
   private void callWhenDue(Supplier<Optional<Capacity>> offer) throws InterruptedException {
     while (!open.isEmpty() && !(hasNews.get() && open.size() < MOST_OPEN)) {
-      woken.acquire();
+      clock.<Boolean>await(WHILE_UNFIT, woken::tryAcquire);
       woken.drainPermits();
+      if (offer.get().filter(it -> !it.equals(offered)).isPresent()) {
+        hasNews.set(true);
+      }
     }
     if (failures.get() > 0) {
       clock.sleep(Duration.ofMillis(everyMillis / RETRIES_A_PERIOD));
@@ -117,6 +121,7 @@ public final class LeaseLoop {
       return;
     }
     hasNews.set(false);
+    offered = capacity;
     long number = calls + 1;
     calls = number;
     open.add(number);

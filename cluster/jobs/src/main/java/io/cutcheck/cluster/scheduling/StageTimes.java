@@ -22,16 +22,15 @@ public final class StageTimes {
   public enum Stage {
     /** The client sends the tar. */
     RECEIVING,
-    /** The node asks its peers for their backlogs, or has no room for one more run. */
-    ROUTING,
-    /** The node fetches the tar from a busier peer. */
-    FORWARDING,
-    WAITING_TO_VALIDATE,
-    VALIDATING,
-    /** The run is copied and recorded. It is acknowledged after this. */
+    /**
+     * The run is copied and recorded. It is acknowledged after this, if its client prefers that.
+     */
     STORING,
+    /** Any other client waits for this, while some machine has the job. */
+    WAITING_TO_VALIDATE,
     WAITING_TO_CHECK,
-    /** The run is read again, because its job has moved or its trace was not kept. */
+    VALIDATING,
+    /** The run is read again, because its job has moved, or is not its first. */
     RELOADING,
     CHECKING,
     PUBLISHING;

@@ -79,7 +79,7 @@ public record LoneNode(MemoryCatalog catalog, RunStore store, BackgroundTasks ta
   public RunRow addRun(String name, String logs) throws IOException, InterruptedException {
     var bytes = new ByteArrayInputStream(logs.getBytes(UTF_8));
     try (HashedFile file = store.scratch().spool(bytes, logs.length())) {
-      return rows().addRun(name, store.storeTrace(name, file, Optional.empty()));
+      return rows().addRun(name, store.storeTrace(name, file));
     }
   }
 

@@ -3,8 +3,10 @@ package io.cutcheck.cluster.night;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.generate.Recipe;
+import io.cutcheck.trace.IgnoredFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -158,17 +161,18 @@ public final class NightDriver implements AutoCloseable {
   }
 
   private UploadResult upload(int run, Path tar) throws IOException, InterruptedException {
+    var options = new UploadOptions(suiteName, plan.batch(), Map.of(), false, IgnoredFiles.NONE);
     // Multiples of this ratio fall evenly, so even a short night has the skew that was asked for.
     if (run * GOLDEN_RATIO % 1 < pacing.skew()) {
       try {
-        return hot.upload(plan.name(run), tar, suiteName, plan.batch());
+        return hot.store(plan.name(run), tar, options);
       } catch (ClusterException e) {
         if (e.isRefusal() || hot == others) {
           throw e;
         }
       }
     }
-    return others.upload(plan.name(run), tar, suiteName, plan.batch());
+    return others.store(plan.name(run), tar, options);
   }
 
   private JsonNode finalReport(String name) throws IOException, InterruptedException {

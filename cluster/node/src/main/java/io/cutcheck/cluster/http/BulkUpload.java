@@ -72,7 +72,7 @@ final class BulkUpload {
     // This also parses the parameters, before several threads ask for them.
     origins = UploadCall.origins(call, tar.names());
 
-    refusals = intake.router().refusals();
+    refusals = intake.refusals();
   }
 
   /** In the tar's order. */
@@ -116,7 +116,7 @@ final class BulkUpload {
       throw call.caller().foreignUpload(run);
     }
     if (tooLarge) {
-      intake.router().larger().requireNoneTakes(Math.max(tar.bytes(run), mostBytesARun + 1));
+      intake.larger().requireNoneTakes(Math.max(tar.bytes(run), mostBytesARun + 1));
     }
     if (tooLarge || !tar.isFolder(run)) {
       UploadReceipt receipt =

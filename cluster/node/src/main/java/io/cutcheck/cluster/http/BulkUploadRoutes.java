@@ -63,7 +63,7 @@ final class BulkUploadRoutes {
       call.replyAboutOwnRuns(200, Map.of("runs", take(call, batch, body)));
     } catch (TooLarge e) {
       call.drainUpTo(0);
-      intake.router().larger().requireNoneTakes(Math.max(call.length(), mostBytes + 1));
+      intake.larger().requireNoneTakes(Math.max(call.length(), mostBytes + 1));
       throw unreadable(call, batch, 413, "the tar is longer than " + mostBytes + " bytes");
     } finally {
       receiving.release();
@@ -103,7 +103,7 @@ final class BulkUploadRoutes {
   /** The batch must not pass without whatever was in it. */
   private HttpProblem unreadable(HttpCall call, String batch, int status, String why)
       throws IOException {
-    intake.router().refusals().unreadable(call.asSent(), batch, why);
+    intake.refusals().unreadable(call.asSent(), batch, why);
     return new HttpProblem(status, why);
   }
 }

@@ -15,7 +15,7 @@ import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.Optional;
 
 /** A run's checks against suites, and its ad-hoc queries. */
 public record CheckRoutes(
@@ -89,14 +89,19 @@ public record CheckRoutes(
 
   private Report await(HttpCall call, CheckByName.Found found, Duration wait)
       throws IOException, InterruptedException {
-    Supplier<HttpProblem> gone = () -> ResourceLookup.noRun(found.run().name());
-    if (!call.flag("proofs")) {
-      return reports.await(found, wait).orElseThrow(gone);
+    Optional<Report> report;
+    if (call.flag("proofs")) {
+      ResourceLookup.withLogs(found.run());
+      try (var _ = call.hold(ResourceLookup.heldBytes(found.check()))) {
+        report = reports.awaitWithProofs(found, wait, call::clientHasGone);
+      }
+    } else {
+      report = reports.await(found, wait);
     }
-    ResourceLookup.withLogs(found.run());
-    try (var _ = call.hold(ResourceLookup.heldBytes(found.check()))) {
-      return reports.awaitWithProofs(found, wait, call::clientHasGone).orElseThrow(gone);
+    if (report.isEmpty()) {
+      throw lookup.gone(found.run().name(), found.run().facts().tar().hash());
     }
+    return report.get();
   }
 
   private static void send(HttpCall call, Json answer) throws IOException {

@@ -362,6 +362,12 @@ public final class HttpCall implements PeerEndpoint.Request {
     isOlderClients = true;
   }
 
+  /** Whether its {@code Prefer} headers have this preference. */
+  boolean prefers(String preference) {
+    return request.getHeaders().getCSV("Prefer", false).stream()
+        .anyMatch(it -> it.split("[;=]", 2)[0].strip().equalsIgnoreCase(preference));
+  }
+
   boolean isOlderClients() {
     return isOlderClients;
   }

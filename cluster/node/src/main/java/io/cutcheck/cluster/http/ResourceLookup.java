@@ -6,10 +6,12 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
 import io.cutcheck.cluster.catalog.lookup.CheckTarget;
 import io.cutcheck.cluster.catalog.lookup.RunByName;
+import io.cutcheck.cluster.catalog.run.RejectedRuns;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.SuiteCache;
+import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 
@@ -42,8 +44,10 @@ public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudg
   }
 
   private CheckByName.Found find(String run, String name, String what) throws Unavailable {
-    CheckByName.Found found =
-        catalog.read(new CheckByName(run, name)).orElseThrow(() -> noRun(run));
+    CheckByName.Found found = catalog.read(new CheckByName(run, name)).orElse(null);
+    if (found == null) {
+      throw gone(run, null);
+    }
     if (found.check() == null) {
       throw HttpProblem.notFound(what);
     }
@@ -75,6 +79,21 @@ public record ResourceLookup(Catalog catalog, SuiteCache questions, long maxBudg
       }
     }
     return suite;
+  }
+
+  /**
+   * The 422 of a run that was rejected after its 202, or else 404. The call has passed a barrier.
+   *
+   * @param sha256 that of the run which is meant, or null for the last of that name
+   */
+  HttpProblem gone(String run, String sha256) throws Unavailable {
+    return catalog
+        .readRecent(new RejectedRuns.Acknowledged(run, sha256))
+        .map(
+            it ->
+                UploadCall.rejected(run, UploadReceipt.rejected(it.problems()))
+                    .with("sha256", it.sha256()))
+        .orElseGet(() -> noRun(run));
   }
 
   static HttpProblem noRun(String name) {

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.lookup.SameRun;
 import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
@@ -34,6 +35,7 @@ record UploadCall(
     SuiteChoice suite,
     Map<String, String> tags,
     boolean qualify,
+    boolean early,
     Map<String, UploadOrigin> origins) {
   /** Fails if a parameter is wrong. The batch may be null. */
   static UploadCall of(
@@ -48,7 +50,15 @@ record UploadCall(
     call.parameter("suite").ifPresent(call.caller()::requireOwn);
     SuiteChoice suite =
         call.nameParameter("suite").map(name -> ResourceLookup.choice(call, name)).orElse(null);
-    return new UploadCall(lookup, intake, batch, suite, call.tags(), call.flag("qualify"), origins);
+    return new UploadCall(
+        lookup,
+        intake,
+        batch,
+        suite,
+        call.tags(),
+        call.flag("qualify"),
+        call.prefers(ApiHeaders.RESPOND_ASYNC),
+        origins);
   }
 
   /**
@@ -100,20 +110,22 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    if (usual.hasNeighbours()
-        && intake.digestOf(usual.name(), tar).orElse(null) instanceof String digest
+    String digest = usual.hasNeighbours() ? intake.digestOf(usual.name(), tar).orElse(null) : null;
+    if (digest != null
         && lookup.catalog().read(new SameRun(batch, sent.origin(), digest)).orElse(null)
             instanceof RunRow same) {
-      return arrived(sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar);
+      return arrived(
+          sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar, digest);
     }
     UploadTargets.Place place = usual.dependsOnTar() ? usual.forTar(tar.blob().hash()) : usual;
-    return arrived(sent, place.name(), place.run(), tar);
+    return arrived(sent, place.name(), place.run(), tar, digest);
   }
 
-  private ArrivedUpload arrived(Call sent, String name, RunRow found, ReceivedUpload tar) {
+  private ArrivedUpload arrived(
+      Call sent, String name, RunRow found, ReceivedUpload tar, String digest) {
     long nonce = ThreadLocalRandom.current().nextLong();
-    return new ArrivedUpload(
-        new UploadRequest(sent, name, suite, batch, tags, nonce, null), found, tar);
+    var request = new UploadRequest(sent, name, suite, batch, tags, nonce, early, false);
+    return new ArrivedUpload(request, found, tar, digest, intake.tasks().clock().nanoTime());
   }
 
   /** An acknowledgement, with the body that tells of it. */
@@ -146,19 +158,23 @@ record UploadCall(
     String run = upload.request().run();
     int status =
         switch (receipt.kind()) {
-          case CREATED -> 201;
-          case SAME -> 200;
+          case CREATED -> receipt.isUnvalidated() ? 202 : 201;
+          case SAME -> receipt.isUnvalidated() ? 202 : 200;
           case CONFLICT -> throw conflict(run, upload.found());
           case REJECTED -> throw rejected(run, receipt);
         };
     ObjectNode answer = HttpJson.MAPPER.createObjectNode().put("run", run);
+    if (receipt.isUnvalidated()) {
+      answer.put("created", receipt.kind() == UploadReceipt.Kind.CREATED);
+      answer.put("sha256", receipt.run().facts().tar().hash());
+    }
     if (receipt.suite() != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + target.nameOf(receipt.suite()));
     }
     if (!receipt.warnings().isEmpty()) {
       answer.putPOJO("warnings", receipt.warnings());
     }
-    return new Stored(status, run, receipt.sha256(), answer);
+    return new Stored(status, run, receipt.run().facts().tar().hash(), answer);
   }
 
   private static HttpProblem conflict(String run, RunRow found) {

@@ -1,12 +1,16 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.lookup.RunByName;
 import io.cutcheck.cluster.catalog.lookup.UploadTargets;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.s3.SourceBuckets;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
@@ -15,15 +19,15 @@ import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.ArrivedUpload;
 import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.cluster.upload.UploadReceipt;
-import io.cutcheck.cluster.upload.UploadRouter;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
-/** {@code PUT /v1/runs/{run}}. */
+/** {@code PUT /v1/runs/{run}}, and what has become of one that was told 202. */
 public final class UploadRoutes {
   static final String FOLDER = "/v1/runs/";
   static final String PATTERN = FOLDER + "{run}";
@@ -35,7 +39,7 @@ public final class UploadRoutes {
   private final RunStore store;
   private final SourceBuckets sources;
   private final UploadIntake intake;
-  private final UploadRouter router;
+
   private final StageTimes stages;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
@@ -52,13 +56,49 @@ public final class UploadRoutes {
     this.store = store;
     this.sources = sources;
     this.intake = intake;
-    this.router = intake.router();
+
     this.stages = stages;
     this.mostTarBytes = mostTarBytes;
   }
 
   public void addTo(Routes routes) {
     routes.put(PATTERN, this::upload);
+    routes.get(PATTERN + "/validation", this::validation);
+  }
+
+  private void validation(HttpCall call) throws IOException, InterruptedException {
+    String name = call.name("run");
+    String sha256 = call.nameParameter("sha256").orElse(null);
+    Duration wait = call.waitTime();
+    RunRow run =
+        lookup
+            .catalog()
+            .read(new RunByName(name))
+            .filter(it -> sha256 == null || sha256.equals(it.facts().tar().hash()))
+            .orElse(null);
+    if (run == null) {
+      throw lookup.gone(name, sha256);
+    }
+    String hash = run.facts().tar().hash();
+    takePlace();
+    try {
+      run = intake.validations().await(run, wait, call::clientHasGone).run();
+    } finally {
+      uploads.release();
+    }
+    if (run == null) {
+      throw lookup.gone(name, hash);
+    }
+    if (!run.isValidated()) {
+      ResourceLookup.withLogs(run);
+    }
+    call.reply(
+        200,
+        HttpJson.MAPPER
+            .createObjectNode()
+            .put("run", name)
+            .put("sha256", hash)
+            .put("validated", run.isValidated()));
   }
 
   private void upload(HttpCall call) throws IOException, InterruptedException {
@@ -109,6 +149,9 @@ public final class UploadRoutes {
     } finally {
       uploads.release();
     }
+    if (stored.status() == 202) {
+      call.header("Preference-Applied", ApiHeaders.RESPOND_ASYNC);
+    }
     call.header(CheckRoutes.LOGS_HEADER, stored.sha256());
     call.header("Location", "/v1/runs/" + stored.run()).reply(stored.status(), stored.json());
   }
@@ -125,12 +168,12 @@ public final class UploadRoutes {
     if (UploadOrigin.EVERY_RUN.equals(name)
         && call.length() <= 0
         && UploadCall.origins(call, List.of(name)).get(name) instanceof UploadOrigin folder) {
-      router.refusals().unmatched(call.asSent(), batch, folder);
+      intake.refusals().unmatched(call.asSent(), batch, folder);
       return;
     }
     takePlace();
     try (ReceivedUpload received = receiveIfPossible(call)) {
-      router.refusals().misnamed(call.asSent(), batch, call.uncheckedName("run"), received);
+      intake.refusals().misnamed(call.asSent(), batch, call.uncheckedName("run"), received);
     } finally {
       uploads.release();
     }
@@ -175,7 +218,7 @@ public final class UploadRoutes {
   private void tellBatch(HttpCall call, String run, String batch, UploadReceipt receipt)
       throws IOException {
     if (batch != null) {
-      router.refusals().rejected(asSent(call, run), batch, run, receipt);
+      intake.refusals().rejected(asSent(call, run), batch, run, receipt);
     }
   }
 
@@ -184,7 +227,7 @@ public final class UploadRoutes {
   }
 
   private RejectedRun tooLarge(long leastBytes) throws IOException {
-    router.larger().requireNoneTakes(leastBytes);
+    intake.larger().requireNoneTakes(leastBytes);
     String message = "the tar is longer than " + mostTarBytes + " bytes";
     return new RejectedRun(List.of(new Problem(Problem.Code.TOO_LARGE, message, null, 0)));
   }

@@ -28,9 +28,9 @@ public record WorkRoutes(
     new SourceRoutes(sources).addTo(routes);
     new RunRoutes(catalog, lookup, store, jobs.queue()).addTo(routes);
     new UploadRoutes(
-            lookup, store, sources, services.intake(), jobs.stages(), settings.limits().logBytes())
+            lookup, store, sources, services.uploads(), jobs.stages(), settings.limits().logBytes())
         .addTo(routes);
-    new BulkUploadRoutes(lookup, store.scratch(), services.intake(), settings.limits())
+    new BulkUploadRoutes(lookup, store.scratch(), services.uploads(), settings.limits())
         .addTo(routes);
     new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);

@@ -79,7 +79,7 @@ public final class ReportReader {
 
   /**
    * Passes on the JSON of these reports, without waiting or asking how far a job has come. One that
-   * can't be read just now is left out.
+   * can't be read just now is left out, as is that of a run which may yet be rejected.
    */
   public void asTheyStand(List<CheckByName.Found> checks, BiConsumer<RunRow, byte[]> reader)
       throws IOException {
@@ -94,7 +94,9 @@ public final class ReportReader {
     for (CheckByName.Found found : checks) {
       if (finals.get(found.check().report()) instanceof byte[] stored) {
         reader.accept(found.run(), stored);
-      } else if (!found.check().results().anyFinal() && found.check().report() == null) {
+      } else if (found.run().isValidated()
+          && !found.check().results().anyFinal()
+          && found.check().report() == null) {
         reader.accept(found.run(), report(found.run(), found.check(), _ -> QUEUED).toBytes());
       }
     }
@@ -186,7 +188,7 @@ public final class ReportReader {
         run.name(),
         stored.map(Report::engine).orElse(Report.ENGINE),
         r.processes(),
-        r.events(),
+        r.isValidated() ? r.events() : 0,
         r.sealed(),
         false,
         warnings,

@@ -32,10 +32,10 @@ public record Handover(NodeServices node, Clock clock) {
     while (hasWorkToFinish(start) && !clock.hasElapsed(TO_FINISH, start)) {
       clock.sleep(POLL);
     }
-    node.uploads().forwarder().leave();
+    node.uploads().leave();
     node.jobs().executor().stopAll();
     for (long stoppedAt = clock.nanoTime();
-        (node.jobs().dispatcher().hasAnyUnderWay() || node.uploads().forwarder().open() > 0)
+        (node.jobs().dispatcher().hasAnyUnderWay() || node.uploads().hasOpenUploads())
             && !clock.hasElapsed(TO_PUBLISH, stoppedAt); ) {
       clock.sleep(POLL);
     }
@@ -48,8 +48,7 @@ public record Handover(NodeServices node, Clock clock) {
     if (node.jobs().leases().hasLostTouch()) {
       return false;
     }
-    return node.uploads().hasOwnUploads()
-        || node.jobs().dispatcher().isAtFirstCheck()
+    return node.jobs().dispatcher().isAtFirstCheck()
         || node.uploads().hasOpenUploads() && !clock.hasElapsed(FOR_PEERS, start);
   }
 }

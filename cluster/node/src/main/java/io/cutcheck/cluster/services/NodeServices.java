@@ -17,24 +17,20 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.upload.LargerNodes;
-import io.cutcheck.cluster.upload.PackPipeline;
-import io.cutcheck.cluster.upload.PackValidator;
-import io.cutcheck.cluster.upload.UploadAdmission;
+import io.cutcheck.cluster.upload.LogComparer;
 import io.cutcheck.cluster.upload.UploadCompressor;
-import io.cutcheck.cluster.upload.UploadForwarder.Offer;
+import io.cutcheck.cluster.upload.UploadInspector;
 import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.cluster.upload.UploadPipeline;
 import io.cutcheck.cluster.upload.UploadRecorder;
-import io.cutcheck.cluster.upload.UploadRouter;
-import io.cutcheck.cluster.upload.UploadValidator;
+import io.cutcheck.cluster.upload.ValidationWaits;
+import io.cutcheck.trace.Limits;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
-    JobServices jobs, UploadIntake intake, ReportReader reports, OnDemandViews views) {
-  private static final int MOST_BYTES = 2 << 20;
+    JobServices jobs, UploadIntake uploads, ReportReader reports, OnDemandViews views) {
 
   public static NodeServices create(
       CheckingSettings settings,
@@ -51,42 +47,26 @@ public record NodeServices(
         JobServices.create(
             settings, search, processor, catalog, peers, route, store, metrics, tasks);
     Scheduler scheduler = jobs.scheduler();
-    var validator = new UploadValidator(scheduler, jobs.loader(), settings.limits(), jobs.stages());
+    Limits limits = settings.limits();
+    var nodes =
+        new LargerNodes(
+            catalog,
+            peers,
+            limits.withMemoryBytes(Math.min(limits.memoryBytes(), scheduler.memoryBytes())));
     var pipeline =
         new UploadPipeline(
-            validator,
+            new UploadInspector(nodes),
             new UploadCompressor(store.scratch(), scheduler),
-            new UploadRecorder(catalog, peers, store, clock),
-            jobs.dispatcher(),
-            jobs.stages());
-    var admission =
-        new UploadAdmission(
-            peers,
-            store.scratch(),
-            scheduler,
-            jobs.dispatcher(),
-            validator,
-            jobs.warmUp()::isDone,
-            clock);
-    var router = new UploadRouter(catalog, peers, store, admission, pipeline, metrics, tasks);
-    var packs =
-        new PackPipeline(
-            new PackValidator(scheduler, validator),
-            pipeline.recorder(),
-            jobs.dispatcher(),
-            jobs.stages(),
-            tasks);
+            new LogComparer(scheduler, jobs.loader(), nodes),
+            new UploadRecorder(catalog, store, nodes.own(), tasks),
+            new ValidationWaits(catalog, clock));
     var onDemand = new OnDemandWork(scheduler, jobs.loader(), jobs.options(), clock);
     var proofs = new ProofService(jobs.suites(), jobs.verdicts(), onDemand);
     return new NodeServices(
         jobs,
-        new UploadIntake(router, packs, peers, tasks),
+        new UploadIntake(pipeline, jobs.stages(), metrics),
         new ReportReader(catalog, jobs, proofs),
         new OnDemandViews(onDemand));
-  }
-
-  public UploadRouter uploads() {
-    return intake.router();
   }
 
   /** Starts on this node's jobs. It can read files by now. */
@@ -97,17 +77,6 @@ public record NodeServices(
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
-    Stream<PeerEndpoint> own =
-        Stream.of(
-            intake.endpoint(),
-            PeerEndpoint.get(LargerNodes.PATH, _ -> uploads().larger().own()),
-            PeerEndpoint.get("/peer/backlog", _ -> uploads().admission().backlog()),
-            PeerEndpoint.post(
-                "/peer/uploads",
-                call -> uploads().accept(call.json(Offer.class, MOST_BYTES), call::clientHasGone)),
-            PeerEndpoint.get(
-                "/peer/uploads/{upload}",
-                call -> uploads().forwarder().offered(call.name("upload"))));
-    return Stream.concat(own, jobs.endpoints().stream()).toList();
+    return jobs.endpoints();
   }
 }

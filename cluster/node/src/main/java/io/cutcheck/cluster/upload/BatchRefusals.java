@@ -70,7 +70,7 @@ public record BatchRefusals(Catalog catalog, Clock clock) {
 
   private void byLogs(Call call, String batch, ReceivedUpload received, JsonNode problem)
       throws IOException {
-    String hash = received == null ? null : received.hashed().blob().hash();
+    String hash = received == null ? null : received.blob().hash();
     catalog.execute(new Reject(call, batch, null, hash, problem, timeOfDay(clock)));
   }
 

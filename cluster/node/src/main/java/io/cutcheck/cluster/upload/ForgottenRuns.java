@@ -220,7 +220,7 @@ public final class ForgottenRuns {
     if (slot.run instanceof RunRow known) {
       boolean same = known.facts().tar().equals(tar.blob());
       // The very same tar mends lost logs. Another can be compared only with sound ones.
-      if (same == hasLogs(known)) {
+      if (known.isValidated() && same == hasLogs(known)) {
         return same ? Fate.SETTLED : Fate.NAME_TAKEN;
       }
     }
@@ -231,8 +231,8 @@ public final class ForgottenRuns {
       call = Call.at(slot.takenAt);
     }
     var request =
-        new UploadRequest(call, run, null, null, Map.of(), tasks.random().nextLong(), null, true);
-    var upload = new ArrivedUpload(request, slot.run, tar);
+        new UploadRequest(call, run, null, null, Map.of(), tasks.random().nextLong(), false, true);
+    var upload = new ArrivedUpload(request, slot.run, tar, null, tasks.clock().nanoTime());
     PackReceipt packed = intake.pack(List.of(upload)).getFirst();
     UploadReceipt receipt = intake.finish(upload, packed, () -> false);
     if (receipt.isTooLarge()) {

@@ -5,55 +5,93 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.peer.PeerEndpoint;
-import io.cutcheck.cluster.peer.Peers;
+import io.cutcheck.cluster.scheduling.StageTimes;
+import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter.MeterProvider;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The way in for all uploads. Small ones that come together, in one call or in several, are packed,
- * here or on a less busy peer. What a pack leaves out goes to the {@link UploadRouter} by itself.
+ * and what a pack leaves out is taken by itself. None is refused for want of cores: the backlog
+ * lies on the disks.
  */
 public final class UploadIntake {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadIntake.class);
   private static final GroupCommit.Size GROUP =
       new GroupCommit.Size(Pack.MOST_PARTS, Pack.ENOUGH_BYTES, Duration.ofMillis(250));
   private static final int BURST = 4;
 
-  private final UploadRouter router;
-  private final UploadAdmission admission;
-  private final PackPipeline pipeline;
+  private final UploadPipeline alone;
+  private final PackPipeline packs;
+  private final BatchRefusals refusals;
+  private final RunStore store;
+  private final StageTimes stages;
   private final BackgroundTasks tasks;
-  private final PackForwarder forwarder;
   private final GroupCommit<ArrivedUpload, PackReceipt> groups;
+  private final MeterProvider<Counter> outcomes;
+  private final AtomicInteger open = new AtomicInteger();
 
-  public UploadIntake(
-      UploadRouter router, PackPipeline pipeline, Peers peers, BackgroundTasks tasks) {
-    this.router = router;
-    this.tasks = tasks;
-    this.pipeline = pipeline;
-    admission = router.admission();
-    forwarder = new PackForwarder(peers);
-    // While small runs wait for a core, it costs the next ones nothing to wait for company.
-    BooleanSupplier isBusy = () -> pipeline.dispatcher().waitingSmallCost() > 0;
-    groups = new GroupCommit<>(tasks, GROUP, isBusy, uploads -> route(uploads, isBurst(uploads)));
+  public UploadIntake(UploadPipeline alone, StageTimes stages, MeterRegistry metrics) {
+    this.alone = alone;
+    this.stages = stages;
+    UploadRecorder recorder = alone.recorder();
+    store = recorder.store();
+    tasks = recorder.tasks();
+    packs = new PackPipeline(alone.inspector(), recorder);
+    refusals = new BatchRefusals(recorder.catalog(), tasks.clock());
+    groups =
+        new GroupCommit<>(tasks, GROUP, () -> false, uploads -> take(uploads, isBurst(uploads)));
+    outcomes =
+        Counter.builder("cutcheck.uploads")
+            .description("uploads that clients have sent to this node, by their outcome")
+            .withRegistry(metrics);
   }
 
   public BackgroundTasks tasks() {
     return tasks;
   }
 
-  public UploadRouter router() {
-    return router;
+  public BatchRefusals refusals() {
+    return refusals;
+  }
+
+  public LargerNodes larger() {
+    return alone.inspector().nodes();
+  }
+
+  public ValidationWaits validations() {
+    return alone.waits();
+  }
+
+  /** From now on, this node has new runs stored on others. */
+  public void stop() {
+    store.stopTakingCopies();
+  }
+
+  /** The node is about to leave, so the clients that wait for a validation are sent elsewhere. */
+  public void leave() {
+    alone.waits().leave();
+  }
+
+  /** Whether any upload is on its way through this node, or waits here for its validation. */
+  public boolean hasOpenUploads() {
+    return open.get() > 0;
   }
 
   /**
@@ -66,21 +104,13 @@ public final class UploadIntake {
         .anyMatch(it -> it != null && Collections.frequency(batches, it) >= BURST);
   }
 
-  /**
-   * Empty if this node can't read them. If a larger one can, the catalog gets their digest from
-   * that.
-   */
+  /** Empty if the logs are faulty. */
   public Optional<String> digestOf(String run, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    UploadValidator validator = pipeline.validator().alone();
     try {
       return Optional.of(
-          tar.hashed()
-              .<String, RejectedRun, InterruptedException>read(
-                  file -> {
-                    RunSource logs = TraceLoader.logs(run, file);
-                    return validator.digest(logs, validator.limits(), validator.estimate(logs));
-                  }));
+          tar.<String, RejectedRun, InterruptedException>read(
+              file -> alone.comparer().digest(TraceLoader.logs(run, file), tar.bytes())));
     } catch (RejectedRun _) {
       return Optional.empty();
     }
@@ -88,7 +118,7 @@ public final class UploadIntake {
 
   /** Takes it, if it is small, with whatever else arrives just now. */
   public PackReceipt packWithOthers(ArrivedUpload upload) throws IOException, InterruptedException {
-    pipeline.recorder().store().requireReplicas();
+    store.requireReplicas();
     return upload.isSmall()
         ? groups.join(upload.found() == null, upload, upload.tar().bytes())
         : PackReceipt.LEFT_OUT;
@@ -97,81 +127,90 @@ public final class UploadIntake {
   /** Packs those that are small, which must fit one pack. A receipt for each, in their order. */
   public List<PackReceipt> pack(List<ArrivedUpload> uploads)
       throws IOException, InterruptedException {
-
-    pipeline.recorder().store().requireReplicas();
+    store.requireReplicas();
     List<ArrivedUpload> small = uploads.stream().filter(ArrivedUpload::isSmall).toList();
     Iterator<PackReceipt> receipts =
-        (small.isEmpty() ? List.<PackReceipt>of() : route(small, true)).iterator();
+        (small.isEmpty() ? List.<PackReceipt>of() : take(small, true)).iterator();
     return uploads.stream()
         .map(it -> it.isSmall() ? receipts.next() : PackReceipt.LEFT_OUT)
         .toList();
   }
 
-  /** The answer to an upload, which is taken by itself now if its pack has left it out. */
+  /**
+   * The answer to an upload, which is taken by itself now if its pack has left it out. If that is a
+   * refusal, its batch has heard of it.
+   */
   public UploadReceipt finish(
       ArrivedUpload upload, PackReceipt packed, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
     if (packed.refusal() != null) {
       throw new Unavailable(packed.refusal());
     }
-    if (packed.receipt() == null) {
-      return router.accept(upload.request(), upload.found(), upload.tar(), clientHasGone);
+    Duration patience = WaitingClient.PATIENCE.minus(tasks.clock().since(upload.atNanos()));
+    UploadReceipt receipt;
+    open.incrementAndGet();
+    try {
+      receipt =
+          WaitingClient.serve(
+              clientHasGone,
+              patience,
+              () ->
+                  validated(
+                      upload, packed.receipt() == null ? takeAlone(upload) : packed.receipt()));
+    } finally {
+      open.decrementAndGet();
     }
-    router.count(upload.request(), upload.tar(), packed.receipt());
-    return packed.receipt();
+    String outcome = receipt.kind().name().toLowerCase(Locale.ROOT);
+    outcomes.withTag("outcome", outcome).increment();
+    LOG.info("upload of {}, {} bytes: {}", upload.request().run(), upload.tar().bytes(), outcome);
+    return receipt;
   }
 
-  private List<PackReceipt> route(List<ArrivedUpload> uploads, boolean oneFile)
+  /** Waits for the validation, unless the client would rather not. The catalog tells the batch. */
+  private UploadReceipt validated(ArrivedUpload upload, UploadReceipt stored)
+      throws IOException, InterruptedException {
+    if (upload.request().early() || !stored.isUnvalidated()) {
+      return stored;
+    }
+    long start = stages.now();
+    ValidationWaits.State state = alone.waits().await(stored.run());
+    stages.end(Stage.WAITING_TO_VALIDATE, start);
+    if (state.run() == null && state.problems() == null) {
+      throw new Unavailable(upload.request().run() + " has gone during the upload");
+    }
+    return state.run() == null
+        ? UploadReceipt.rejected(state.problems())
+        : stored.with(state.run());
+  }
+
+  private UploadReceipt takeAlone(ArrivedUpload upload) throws IOException, InterruptedException {
+    CrashPoint.UPLOAD_RECEIVED.reach();
+    long start = stages.now();
+    UploadReceipt receipt = alone.take(upload);
+    stages.end(Stage.STORING, start);
+    UploadRequest request = upload.request();
+    if (request.batch() != null) {
+      switch (receipt.kind()) {
+        case REJECTED -> refusals.rejected(request.call(), request.batch(), request.run(), receipt);
+        case CONFLICT ->
+            refusals.nameTaken(request.call(), request.batch(), request.run(), upload.tar());
+        case CREATED, SAME -> {}
+      }
+    }
+    return receipt;
+  }
+
+  private List<PackReceipt> take(List<ArrivedUpload> uploads, boolean oneFile)
       throws IOException, InterruptedException {
     CrashPoint.UPLOAD_RECEIVED.reach();
-    if (admission.backlog() >= UploadForwarder.FORWARD_FROM
-        && uploads.stream().allMatch(upload -> upload.found() == null)
-        && forwarder.pass(uploads, oneFile, admission::backlog).orElse(null)
-            instanceof List<PackReceipt> receipts) {
-      router.countPassedOn((int) receipts.stream().filter(it -> it.receipt() != null).count());
-      return receipts;
-    }
-    return admission.takesRuns()
-        ? takeHere(uploads, oneFile)
-        : Collections.nCopies(uploads.size(), PackReceipt.LEFT_OUT);
-  }
-
-  private List<PackReceipt> takeHere(List<ArrivedUpload> uploads, boolean oneFile)
-      throws IOException, InterruptedException {
-    // Each counts as the least that any run does.
-    long estimate = (uploads.size() - 1L) << 20;
-    admission.awaitRoom(estimate, true);
-    Runnable release = admission.releaser(estimate);
-    try (var _ = router.openPack()) {
-      return pipeline.take(uploads, oneFile, release);
-    } finally {
-      release.run();
-    }
-  }
-
-  /** Where a busier peer passes its packs. */
-  public PeerEndpoint endpoint() {
-    return PeerEndpoint.post(
-        PackForwarder.PATH,
-        call -> take(call.json(PackForwarder.Offer.class, PackForwarder.MOST_BYTES)));
-  }
-
-  private List<PackReceipt> take(PackForwarder.Offer offer)
-      throws IOException, InterruptedException {
-    var uploads = new ArrayList<ArrivedUpload>();
+    long start = stages.now();
+    open.incrementAndGet();
     try {
-      for (PackForwarder.Part part : offer.parts()) {
-        var tar = new ReceivedUpload(part.tar(), pipeline.recorder().store().scratch());
-        if (tar.checksum() != part.checksum()) {
-          throw new Unavailable("an upload was damaged on its way here");
-        }
-        uploads.add(new ArrivedUpload(part.request(), null, tar));
-      }
-      return takeHere(uploads, offer.oneFile());
+      List<PackReceipt> receipts = packs.take(uploads, oneFile);
+      stages.end(Stage.STORING, start);
+      return receipts;
     } finally {
-      for (ArrivedUpload upload : uploads) {
-        upload.tar().close();
-      }
+      open.decrementAndGet();
     }
   }
 }

@@ -2,175 +2,183 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
-import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.TraceLoader;
-import io.cutcheck.cluster.scheduling.StageTimes;
-import io.cutcheck.cluster.scheduling.StageTimes.Stage;
 import io.cutcheck.cluster.store.HashedFile;
-import io.cutcheck.cluster.upload.UploadReceipt.Kind;
-import io.cutcheck.cluster.upload.UploadRecorder.Content;
-import io.cutcheck.cluster.upload.UploadRecorder.Logs;
-import io.cutcheck.cluster.upload.UploadValidator.ValidatedRun;
+import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.ScratchFile;
+import io.cutcheck.cluster.upload.UploadInspector.Outline;
+import io.cutcheck.cluster.upload.UploadRecorder.Entry;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.RunTags;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Validates a run and records it. Its first check is then a job like any other, but for the trace,
- * which is handed over in memory.
+ * Stores and records one upload by itself. Mostly that is one step. Where the outcome depends on
+ * whether some logs are valid, these or those that have their name, it waits until that is known.
  */
 public record UploadPipeline(
-    UploadValidator validator,
+    UploadInspector inspector,
     UploadCompressor compressor,
+    LogComparer comparer,
     UploadRecorder recorder,
-    JobDispatcher dispatcher,
-    StageTimes stages) {
-  /** All that is made of a new run's tar, so that one check of the file covers it. */
-  private record Prepared(ValidatedRun valid, long validatedAt, HashedFile stored)
-      implements AutoCloseable {
-    @Override
-    public void close() throws IOException {
-      try (valid) {
-        stored.close();
+    ValidationWaits waits) {
+  /** Each step learns something for good, unless the name keeps passing to other runs. */
+  private static final int MOST_STEPS = 8;
+
+  /** Returns once the run is durable, validated or not. The caller may delete the tar then. */
+  UploadReceipt take(ArrivedUpload upload) throws IOException, InterruptedException {
+    try (HashedFile stored = compressor.storedForm(upload.tar())) {
+      var attempt = new Attempt(this, upload, stored);
+      for (int step = 0; step < MOST_STEPS; step++) {
+        if (attempt.step().orElse(null) instanceof UploadReceipt receipt) {
+          return receipt;
+        }
       }
+      throw new Unavailable(
+          upload.request().run() + " has passed to another run during the upload");
+    } catch (RejectedRun e) {
+      return UploadReceipt.rejected(upload.request().run(), e);
     }
   }
 
   /**
-   * Returns once the run is durable. The caller may delete the tar then.
-   *
-   * @param found the run that had the name at some time during the client's call, or null
-   * @param queued is called once the scheduler's backlog counts this upload
+   * A batch gets the digest from the run's job, unless that is over or has not been asked for it.
    */
-  UploadReceipt take(
-      UploadRequest upload, HashedFile tar, RunRow found, long estimate, Runnable queued)
-      throws RejectedRun, IOException, InterruptedException {
-    if (found != null && !found.isLost()) {
-      return repeat(upload, tar, found);
-    }
-    UploadOutcome outcome = create(upload, tar, found, estimate, queued).orElse(null);
-    if (outcome == null) {
-      return UploadReceipt.of(Kind.CONFLICT);
-    }
-    return outcome.kind() == UploadOutcome.Kind.NAME_TAKEN && !outcome.run().isLost()
-        ? repeat(upload, tar, outcome.run())
-        : acknowledge(outcome, List.of());
+  static boolean needsDigest(UploadRequest request, RunRow found) {
+    return request.batch() != null
+        && found != null
+        && (found.isValidated() || !found.batches().contains(request.batch()));
   }
 
-  /**
-   * Empty if the name is that of a run which has lost other logs. Those can be compared only by
-   * their hash, and the run's verdicts must not pass for those of any others.
-   */
-  private Optional<UploadOutcome> create(
-      UploadRequest upload, HashedFile tar, RunRow lost, long estimate, Runnable queued)
-      throws RejectedRun, IOException, InterruptedException {
-    try (Prepared prepared =
-        tar.<Prepared, RejectedRun, InterruptedException>read(
-            file -> prepare(upload, tar, file, lost != null, estimate, queued))) {
-      CrashPoint.UPLOAD_VALIDATED.reach();
-      ValidatedRun valid = prepared.valid();
-      if (lost != null && !lost.facts().tar().equals(prepared.stored().blob())) {
-        return Optional.empty();
+  /** What is known of one upload so far. */
+  private static final class Attempt {
+    private final UploadPipeline parts;
+    private final UploadRequest request;
+    private final ReceivedUpload tar;
+    private final HashedFile stored;
+    private RunRow found;
+    private String digest;
+    private boolean mustBeValidated;
+
+    Attempt(UploadPipeline parts, ArrivedUpload upload, HashedFile stored) {
+      this.parts = parts;
+      this.stored = stored;
+      request = upload.request();
+      tar = upload.tar();
+      found = upload.found();
+      digest = upload.digest();
+    }
+
+    /** Empty if another is needed. */
+    Optional<UploadReceipt> step() throws RejectedRun, IOException, InterruptedException {
+      boolean isSameTar = found != null && found.facts().tar().equals(stored.blob());
+      if (found != null && found.isLost()) {
+        // Lost logs can be compared only by their hash, and their verdicts must pass for no others.
+        return isSameTar ? create() : Optional.of(UploadReceipt.CONFLICT);
       }
-      String digest = valid.trace().digest().orElse(null);
-      var content = new Content(tar.blob().hash(), valid.manifestTags(), List.of(), digest);
+      if (found != null && !found.isValidated() && (mustBeValidated || !isSameTar)) {
+        ValidationWaits.State state = parts.waits.await(found);
+        found = state.run();
+        return Optional.ofNullable(state.problems())
+            .filter(_ -> isSameTar)
+            .map(UploadReceipt::rejected);
+      }
+      return found == null ? create() : isSameTar ? repeat(List.of()) : repeatInAnotherTar();
+    }
+
+    private Optional<UploadReceipt> create() throws RejectedRun, IOException, InterruptedException {
+      if (needsDigest(request, found)) {
+        learnDigest();
+      }
+      Outline outline =
+          tar.<Outline, RejectedRun, InterruptedException>peek(
+              file -> {
+                RunSource logs = RunSource.of(request.run(), file);
+                return parts.inspector.inspect(request, found == null ? logs : logs.asRepeated());
+              });
+      if (!mustBeValidated || found != null && found.isValidated()) {
+        return after(parts.recorder.create(entry(request, outline, List.of()), stored), List.of());
+      }
+      // It joins its batch later, as a repeat.
       UploadOutcome outcome =
-          recorder.create(
-              upload,
-              new Logs(prepared.stored(), content),
-              valid.trace(),
-              lost == null ? 0 : lost.id());
-      if (outcome.kind() != UploadOutcome.Kind.NAME_TAKEN) {
-        CrashPoint.UPLOAD_RECORDED.reach();
-        stages.end(Stage.STORING, prepared.validatedAt());
+          parts.recorder.create(entry(request.bare(), outline, List.of()), stored);
+      found = outcome.run();
+      return outcome.acknowledges() ? Optional.empty() : after(outcome, List.of());
+    }
+
+    private Optional<UploadReceipt> repeatInAnotherTar()
+        throws RejectedRun, IOException, InterruptedException {
+      digest = digest == null ? read(logs -> parts.comparer.digest(logs, tar.bytes())) : digest;
+      if (!digest.equals(parts.comparer.digestOf(found))) {
+        return Optional.of(UploadReceipt.CONFLICT);
       }
-
-      return Optional.of(outcome);
+      return repeat(read(logs -> parts.comparer.validateRepeat(logs.asRepeated(), found)));
     }
-  }
 
-  private Prepared prepare(
-      UploadRequest upload,
-      HashedFile tar,
-      Path file,
-      boolean isRepeat,
-      long estimate,
-      Runnable queued)
-      throws RejectedRun, IOException, InterruptedException {
-    RunSource logs =
-        upload.withDigestIfNeeded(upload.reading(TraceLoader.logs(upload.run(), file)));
-    ValidatedRun valid = validator.validate(isRepeat ? logs.asRepeated() : logs, estimate, queued);
-    long validatedAt = stages.now();
-    HashedFile stored = null;
-    try {
-      stored = compressor.storedForm(tar, file, valid.permit());
-      return new Prepared(valid, validatedAt, stored);
-    } finally {
-      if (stored == null) {
-        valid.close();
-      }
-    }
-  }
-
-  private UploadReceipt repeat(UploadRequest upload, HashedFile tar, RunRow run)
-      throws RejectedRun, IOException, InterruptedException {
-    try (HashedFile stored = compressor.storedForm(tar)) {
-      Content content =
-          stored
-              .<Optional<Content>, RejectedRun, InterruptedException>read(
-                  file ->
-                      contentIfSame(
-                          upload,
-                          upload.reading(TraceLoader.logs(upload.run(), file)),
-                          tar.blob(),
-                          stored.blob(),
-                          run))
-              .orElse(null);
-      return content == null
-          ? UploadReceipt.of(Kind.CONFLICT)
-          : acknowledge(
-              recorder.repeat(upload, new Logs(stored, content), run), content.warnings());
-    }
-  }
-
-  /** Empty unless these are the run's logs. */
-  private Optional<Content> contentIfSame(
-      UploadRequest upload, RunSource logs, Blob received, Blob stored, RunRow run)
-      throws RejectedRun, IOException, InterruptedException {
-    List<String> warnings = List.of();
-    if (!run.facts().tar().equals(stored)) {
-      if (!validator.sameLogs(logs, run)) {
+    private Optional<UploadReceipt> repeat(List<String> warnings)
+        throws RejectedRun, IOException, InterruptedException {
+      if (needsDigest(request, found) && !learnDigest()) {
         return Optional.empty();
       }
-      warnings = validator.validateRepeat(logs.asRepeated(), run);
-    }
-    String digest =
-        upload.batch() == null
-            ? null
-            : validator.digest(logs, TraceLoader.ADMITTED, run.facts().memoryBytes());
-    return Optional.of(
-        new Content(received.hash(), RunTags.of(logs, TraceLoader.ADMITTED), warnings, digest));
-  }
-
-  static UploadReceipt acknowledge(UploadOutcome outcome, List<String> warnings)
-      throws Unavailable {
-    RunRow run = outcome.run();
-    if (outcome.kind() == UploadOutcome.Kind.NAME_TAKEN) {
-      throw new Unavailable(run.name() + " has passed to another run during the upload");
+      // An unvalidated manifest may be hostile, so it is read as a new one is.
+      Outline outline =
+          read(
+              logs ->
+                  found.isValidated()
+                      ? new Outline(0, RunTags.of(logs, TraceLoader.ADMITTED))
+                      : parts.inspector.inspect(request, logs));
+      return after(parts.recorder.repeat(entry(request, outline, warnings), stored), warnings);
     }
 
-    return new UploadReceipt(
-        outcome.kind() == UploadOutcome.Kind.CREATED ? Kind.CREATED : Kind.SAME,
-        null,
-        warnings,
-        run.facts().tar().hash(),
-        outcome.check() == null ? null : outcome.check().id().name());
+    private Optional<UploadReceipt> after(UploadOutcome outcome, List<String> warnings)
+        throws RejectedRun, IOException, InterruptedException {
+      return switch (outcome.kind()) {
+        case CREATED, SAME -> Optional.of(UploadReceipt.of(outcome, warnings));
+        case NAME_TAKEN, NEEDS_LOGS -> {
+          found = outcome.run();
+          yield Optional.empty();
+        }
+        case NEEDS_DIGEST -> {
+          learnDigest();
+          yield Optional.empty();
+        }
+        case NEEDS_VALIDATION -> {
+          mustBeValidated = true;
+          yield Optional.empty();
+        }
+        case NO_SUITE ->
+            throw new Unavailable(request.suite().name() + " was deleted during the upload");
+        case REFUSED -> throw new Unavailable(outcome.why());
+      };
+    }
+
+    /** False if the logs are faulty. Only their job tells all that is wrong with them. */
+    private boolean learnDigest() throws RejectedRun, IOException, InterruptedException {
+      if (digest == null && found != null && found.isValidated()) {
+        digest = read(logs -> parts.comparer.digestOfStored(logs, tar.bytes()));
+      } else if (digest == null) {
+        try {
+          digest = read(logs -> parts.comparer.digest(logs, tar.bytes()));
+        } catch (RejectedRun _) {
+          mustBeValidated = true;
+        }
+      }
+      return digest != null;
+    }
+
+    private Entry entry(UploadRequest asked, Outline outline, List<String> warnings) {
+      return new Entry(asked, found, tar.blob().hash(), outline, warnings, digest);
+    }
+
+    private <T> T read(
+        ScratchFile.PathReader<RunSource, T, RejectedRun, InterruptedException> reader)
+        throws RejectedRun, IOException, InterruptedException {
+      return stored.<T, RejectedRun, InterruptedException>read(
+          file -> reader.read(request.reading(TraceLoader.logs(request.run(), file))));
+    }
   }
 }

@@ -1,8 +1,10 @@
 package io.cutcheck.cluster.upload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutcheck.cluster.peer.HttpJson;
-import io.cutcheck.query.Rejection;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.util.List;
@@ -12,18 +14,13 @@ import java.util.List;
  *
  * @param problems for a rejected one, the contract's list of them
  * @param warnings of a repeated one, which the stored run and its reports may lack
- * @param sha256 of the stored run's tar; null if there is none
+ * @param run the one that is stored, or null
  * @param suite the exact name of the version that it is checked against, or null
  */
 public record UploadReceipt(
-    Kind kind, JsonNode problems, List<String> warnings, String sha256, String suite) {
-  public UploadReceipt(Kind kind, JsonNode problems, List<String> warnings) {
-    this(kind, problems, warnings, null, null);
-  }
-
-  public UploadReceipt {
-    warnings = warnings == null ? List.of() : List.copyOf(warnings);
-  }
+    Kind kind, JsonNode problems, List<String> warnings, RunRow run, String suite) {
+  static final UploadReceipt CONFLICT =
+      new UploadReceipt(Kind.CONFLICT, null, List.of(), null, null);
 
   /** The first two are acknowledgements. */
   public enum Kind {
@@ -33,28 +30,33 @@ public record UploadReceipt(
     REJECTED
   }
 
-  /** Whether a node with higher limits might take the run. */
+  /** Whether the run is stored, and may yet be rejected. */
+  public boolean isUnvalidated() {
+    return run != null && !run.isValidated();
+  }
+
   boolean isTooLarge() {
-    return kind == Kind.REJECTED
-        && problems
-            .valueStream()
-            .allMatch(problem -> "too_large".equals(problem.path("code").asText()));
+    return kind == Kind.REJECTED && Validation.isTooLarge(problems);
   }
 
-  /** Whether a node with more memory might take the run. */
-  boolean lacksMemory() {
-    return kind == Kind.REJECTED
-        && problems
-            .valueStream()
-            .allMatch(problem -> problem.path("message").asText().contains("bytes of memory"));
+  UploadReceipt with(RunRow validated) {
+    return new UploadReceipt(kind, null, warnings, validated, suite);
   }
 
-  static UploadReceipt of(Kind kind) {
-    return new UploadReceipt(kind, null, null);
+  static UploadReceipt of(UploadOutcome acknowledged, List<String> warnings) {
+    return new UploadReceipt(
+        acknowledged.kind() == UploadOutcome.Kind.CREATED ? Kind.CREATED : Kind.SAME,
+        null,
+        warnings,
+        acknowledged.run(),
+        acknowledged.check() == null ? null : acknowledged.check().id().name());
+  }
+
+  public static UploadReceipt rejected(JsonNode problems) {
+    return new UploadReceipt(Kind.REJECTED, problems, List.of(), null, null);
   }
 
   public static UploadReceipt rejected(String run, RejectedRun rejected) throws IOException {
-    byte[] json = new Rejection(run, rejected.problems()).toBytes();
-    return new UploadReceipt(Kind.REJECTED, HttpJson.MAPPER.readTree(json).get("rejected"), null);
+    return rejected(RunValidator.problems(run, rejected));
   }
 }

@@ -2,76 +2,63 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Refusal;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
+import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.run.UploadGroup;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.FileName;
 import io.cutcheck.cluster.store.HashedFile;
 import io.cutcheck.cluster.store.Repacker;
 import io.cutcheck.cluster.store.RunStore;
-import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.Trace;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Makes uploads durable. A first upload and a repeated one keep the same order: the store confirms
+ * Makes uploads durable. First uploads and repeated ones keep the same order: the store confirms
  * the logs, and then one command records run, batch and job.
  */
-public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock clock) {
+public record UploadRecorder(
+    Catalog catalog, RunStore store, NodeLimits limits, BackgroundTasks tasks) {
   /** Clean-up overtakes a writer only if that has stood still. */
   private static final int ATTEMPTS = 3;
 
   /**
-   * What an upload's tar has shown.
+   * What the catalog is told of an upload.
    *
-   * @param stored the form in which it is kept
-   */
-  record Logs(HashedFile stored, Content content) {}
-
-  /**
-   * What the catalog is told of a tar, whether or not it is stored.
-   *
+   * @param sameAs the stored run that has these logs, or has lost them; or null
    * @param receivedHash that of the tar as the client sent it
    * @param warnings those that no report of the run will have
-   * @param digest that of the logs. Null unless they join a batch, since it costs a tenth of a
-   *     check
+   * @param digest that of the logs, or null
    */
-  record Content(
+  record Entry(
+      UploadRequest request,
+      RunRow sameAs,
       String receivedHash,
-      Map<String, String> manifestTags,
+      UploadInspector.Outline outline,
       List<String> warnings,
       String digest) {}
 
-  /**
-   * Stores the logs, and records a run whose job this node claims.
-   *
-   * @param sameAs the id of the run that has lost these very logs, or zero
-   */
-  UploadOutcome create(UploadRequest upload, Logs logs, Trace trace, long sameAs)
-      throws RejectedRun, IOException, InterruptedException {
-    RunFacts facts = facts(logs.stored().blob(), trace);
-    Content content = logs.content();
+  /** Stores the logs, and records their run. */
+  UploadOutcome create(Entry entry, HashedFile logs) throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
-      StoredFile file =
-          store.storeTrace(upload.run(), logs.stored(), Optional.ofNullable(upload.hasBytes()));
-      CrashPoint.UPLOAD_REPLICATED.reach();
+      StoredFile file = store.storeTrace(entry.request.run(), logs);
       try {
-        return commit(file, entry(upload, sameAs, file.whole(), facts, content), file.whole());
+        return commit(List.of(upload(file, List.of(entry), List.of(file.whole()))), List.of())
+            .getFirst();
       } catch (Unavailable e) {
-        store.discard(file);
         if (attempt == ATTEMPTS || !Refusal.is(Refusal.Kind.STALE_FILE, e)) {
           throw e;
         }
@@ -80,50 +67,80 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
   }
 
   /** Adds the upload's batch, tags and check to a run that has the same logs. */
-  UploadOutcome repeat(UploadRequest upload, Logs logs, RunRow run)
-      throws RejectedRun, IOException, InterruptedException {
-    FileSlice confirmed = run.logs();
+  UploadOutcome repeat(Entry entry, HashedFile logs) throws IOException, InterruptedException {
+    FileSlice confirmed = entry.sameAs.logs();
     try {
-      store.confirmTrace(confirmed, logs.stored());
+      store.confirmTrace(confirmed, logs);
     } catch (Unavailable e) {
-      confirmed = Repacker.rescue(catalog, store, run, logs.stored()).orElseThrow(() -> e);
+      confirmed = Repacker.rescue(catalog, store, entry.sameAs, logs).orElseThrow(() -> e);
     }
-    Content content = logs.content();
-    return commit(null, entry(upload, run.id(), null, null, content), confirmed);
+    return commit(List.of(), List.of(new Repeat(entry, confirmed))).getFirst();
   }
 
-  static RunFacts facts(Blob tar, Trace trace) {
-    return new RunFacts(
-        tar,
-        trace.processNames().size(),
-        trace.events().count(),
-        trace.memoryBytes(),
-        trace.sealed(),
-        trace.readingBytes());
+  /** A repeated upload, and the logs that this node has had confirmed for it. */
+  record Repeat(Entry entry, FileSlice confirmed) {}
+
+  /** For a file that has just been stored, with the logs of these at these places. */
+  Upload upload(StoredFile file, List<Entry> entries, List<FileSlice> slices) {
+    List<RunUpload> runs =
+        IntStream.range(0, entries.size())
+            .mapToObj(at -> run(entries.get(at), slices.get(at)))
+            .toList();
+    return new Upload(file, runs);
   }
 
-  RunUpload entry(
-      UploadRequest upload, long sameAs, FileSlice slice, RunFacts facts, Content content) {
+  /** The outcomes are in that order. If it fails, the new files are discarded. */
+  List<UploadOutcome> commit(List<Upload> stored, List<Repeat> repeats) throws Unavailable {
+    var all = new ArrayList<>(stored);
+    var confirmed = new ArrayList<FileSlice>();
+    stored.forEach(upload -> upload.runs().forEach(run -> confirmed.add(run.logs())));
+    if (!repeats.isEmpty()) {
+      all.add(new Upload(null, repeats.stream().map(it -> run(it.entry, null)).toList()));
+      repeats.forEach(it -> confirmed.add(it.confirmed));
+    }
+    if (!stored.isEmpty()) {
+      CrashPoint.UPLOAD_REPLICATED.reach();
+    }
+    List<UploadOutcome> outcomes;
+    try {
+      outcomes = catalog.execute(new UploadGroup(all));
+    } catch (Unavailable e) {
+      stored.forEach(upload -> store.discard(upload.file()));
+      throw e;
+    }
+    for (int at = 0; at < outcomes.size(); at++) {
+      logAcknowledgement(outcomes.get(at), confirmed.get(at));
+    }
+    if (!stored.isEmpty() && outcomes.stream().anyMatch(UploadOutcome::acknowledges)) {
+      CrashPoint.UPLOAD_RECORDED.reach();
+    }
+    return outcomes;
+  }
+
+  private RunUpload run(Entry entry, FileSlice logs) {
+    UploadRequest request = entry.request;
+    var reading =
+        new Unvalidated(limits, List.of(), request.batch() != null, request.wasAccepted(), false);
     return new RunUpload(
-        upload.call(),
-        upload.run(),
-        upload.nonce(),
-        sameAs,
-        slice,
-        facts,
-        content.receivedHash,
-        BatchRefusals.timeOfDay(clock),
-        upload.batch(),
-        upload.suite(),
-        upload.tags(),
-        content.manifestTags,
-        content.warnings,
-        content.digest,
-        false);
+        request.call(),
+        request.run(),
+        request.nonce(),
+        entry.sameAs == null ? 0 : entry.sameAs.id(),
+        logs,
+        logs == null ? null : RunFacts.guess(logs.blob(), entry.outline.memoryGuess(), reading),
+        entry.receivedHash,
+        BatchRefusals.timeOfDay(tasks.clock()),
+        request.batch(),
+        request.suite(),
+        request.tags(),
+        entry.outline.manifestTags(),
+        entry.warnings,
+        entry.digest,
+        request.early());
   }
 
   /** That log knows files by folder and hash, and only those that this node has had confirmed. */
-  static void logAcknowledgement(UploadOutcome outcome, FileSlice confirmed) {
+  private static void logAcknowledgement(UploadOutcome outcome, FileSlice confirmed) {
     if (ProtocolLog.address() != null && outcome.acknowledges()) {
       FileName own = FileName.parse(confirmed.file());
       FileName named = FileName.parse(outcome.run().logs().file());
@@ -131,20 +148,5 @@ public record UploadRecorder(Catalog catalog, Peers peers, RunStore store, Clock
         ProtocolLog.acknowledged(own.run(), new Blob(own.hash(), 0));
       }
     }
-  }
-
-  /** An acknowledgement, or word that another run has the name. */
-  private UploadOutcome commit(StoredFile file, RunUpload upload, FileSlice confirmed)
-      throws Unavailable {
-    UploadOutcome outcome = catalog.execute(new Upload(file, List.of(upload))).getFirst();
-    logAcknowledgement(outcome, confirmed);
-    return switch (outcome.kind()) {
-      case CREATED, SAME, NAME_TAKEN -> outcome;
-      case NEEDS_LOGS, NEEDS_DIGEST, NEEDS_VALIDATION ->
-          throw new Unavailable(upload.run() + " has lost its logs or gone during the upload");
-      case NO_SUITE ->
-          throw new Unavailable(upload.suite().name() + " was deleted during the upload");
-      case REFUSED -> throw new Unavailable(outcome.why());
-    };
   }
 }

@@ -10,11 +10,12 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /**
- * Whoever waits for the upload that this thread is handling: a client, or the peer that passed it
- * on. Once that has gone, all waiting and computing for the upload ends.
+ * The client that waits for the upload that this thread is handling. Once that has gone, all
+ * waiting and computing for it on this node ends. A run that is recorded by then stays, with its
+ * job.
  *
- * <p>An upload may wait for room, for peers, and for memory more than once. All of that comes out
- * of one {@link #PATIENCE}, so that its client gets an answer before it gives up.
+ * <p>An upload may wait more than once. All of that comes out of one {@link #PATIENCE}, so that its
+ * client gets an answer before it gives up.
  */
 final class WaitingClient {
   static final Duration PATIENCE = Duration.ofSeconds(75);
@@ -29,11 +30,6 @@ final class WaitingClient {
   /** All that is done for one upload. */
   interface Handling {
     UploadReceipt handle() throws IOException, InterruptedException;
-  }
-
-  /** Fails if the wait is to end. */
-  interface Condition {
-    void require() throws Unavailable;
   }
 
   private final BooleanSupplier hasGone;
@@ -56,17 +52,20 @@ final class WaitingClient {
     }
   }
 
-  static void require() throws Unavailable {
-    if (current().hasGone.getAsBoolean()) {
+  static boolean hasGone() {
+    return current().hasGone.getAsBoolean();
+  }
+
+  private static void require() throws Unavailable {
+    if (hasGone()) {
       throw new Unavailable("the client has gone");
     }
   }
 
-  static void awaitAdmission(Permit permit, Condition toGoOn)
-      throws Unavailable, InterruptedException {
+  private static void awaitAdmission(Permit permit) throws Unavailable, InterruptedException {
     for (long polls = patienceLeft().dividedBy(POLL); !permit.awaitAdmission(POLL); polls--) {
       hasWaited(POLL);
-      toGoOn.require();
+
       require();
       if (polls <= 1) {
         throw new Unavailable("the cluster has been too busy for " + PATIENCE.toSeconds() + " s");
@@ -76,7 +75,7 @@ final class WaitingClient {
 
   /** Waits for the permit's admission, and then for the work. */
   static <T> T compute(Permit permit, Callable<T> work) throws IOException, InterruptedException {
-    awaitAdmission(permit, () -> {});
+    awaitAdmission(permit);
     try {
       return WorkerThread.call(permit, current().hasGone, work);
     } catch (CancellationException e) {

@@ -1,6 +1,5 @@
 /**
- * Takes an upload from its arrival to its acknowledgement, in one direction: the router picks the
- * node, and there the pipeline validates the run, records it, and hands the trace over to its first
- * check.
+ * Takes an upload from its arrival to its acknowledgement: the node that it reaches stores it, and
+ * records it with its job. That job validates it, on any machine, and a client may wait for that.
  */
 package io.cutcheck.cluster.upload;

@@ -15,6 +15,8 @@ import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.StoreSettings;
+import io.cutcheck.cluster.upload.ArrivedUpload;
+import io.cutcheck.cluster.upload.PackReceipt;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.query.Report;
@@ -119,6 +121,8 @@ final class SimulatedWorker {
   UploadReceipt answer(
       String run, String suite, byte[] tar, Duration receiving, BooleanSupplier clientHasGone)
       throws IOException, InterruptedException {
+    boolean early = suite != null; // Its client goes on to wait for the report.
+
     RunRow found = node.catalog().read(new CheckTarget(run, null, suite)).run();
     node.tasks().clock().sleep(processor.copy(receiving));
     var request =
@@ -129,10 +133,13 @@ final class SimulatedWorker {
             null,
             Map.of(),
             node.tasks().random().nextLong(),
-            null);
+            early,
+            false);
     try (ReceivedUpload received =
         store.scratch().upload(new ByteArrayInputStream(tar), tar.length)) {
-      return services.uploads().accept(request, found, received, clientHasGone);
+      var upload =
+          new ArrivedUpload(request, found, received, null, node.tasks().clock().nanoTime());
+      return services.uploads().finish(upload, PackReceipt.LEFT_OUT, clientHasGone);
     }
   }
 

@@ -27,7 +27,7 @@ class TakenNameTest {
   private static final Machine SMALL = new Machine(1, 50 << 20);
 
   @Test
-  void theyArePassedOnWhenProtectedWorkHasAllTheMemory() {
+  void theyAreAnsweredWhenProtectedWorkHasAllTheMemory() {
     SimulatedCluster.playMany(
         5,
         cluster -> {

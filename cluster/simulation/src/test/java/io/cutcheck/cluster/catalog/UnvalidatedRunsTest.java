@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -142,12 +143,11 @@ class UnvalidatedRunsTest {
     read("r");
     assertThat(client.stored("r")).isEmpty();
     assertThat(client.checks()).isEmpty();
-    assertThat(rejected()).containsOnlyKeys("r");
+    assertThat(rejected()).isPresent();
     assertThat(List.of(rejections("a"), rejections("b"))).containsOnly(List.of("r"));
 
     send("r", "logs", "a", SUITE, null);
     assertThat(rejections("a")).as("an unread upload mends nothing").containsExactly("r");
-    assertThat(rejected()).isEmpty();
     read("r");
     assertThat(rejections("a")).isEmpty();
     assertThat(rejections("b")).containsExactly("r");
@@ -219,7 +219,7 @@ class UnvalidatedRunsTest {
     send("r", BAD, null, null, null);
     read("r");
     client.pass(Duration.ofMinutes(59));
-    assertThat(rejected()).containsOnlyKeys("r");
+    assertThat(rejected()).isPresent();
     client.pass(Duration.ofMinutes(2));
     assertThat(rejected()).isEmpty();
   }
@@ -235,8 +235,8 @@ class UnvalidatedRunsTest {
     assertThat(client.problems()).isEmpty();
   }
 
-  private Map<String, RejectedRuns.Entry> rejected() {
-    return client.catalog.inspect(new RejectedRuns.Acknowledged(List.of("r"))::read);
+  private Optional<RejectedRuns.Entry> rejected() {
+    return client.catalog.inspect(new RejectedRuns.Acknowledged("r", null)::read);
   }
 
   private List<String> rejections(String batch) {

@@ -110,8 +110,7 @@ final class BucketStore implements RunStore {
   }
 
   @Override
-  public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
-      throws IOException {
+  public StoredFile storeTrace(String run, HashedFile trace) throws IOException {
     StoredFile file =
         store(run, trace.blob(), key -> bucket.put(key, trace.unchecked(), trace.blob()));
     CrashPoint.UPLOAD_KEPT.reach();
@@ -123,10 +122,7 @@ final class BucketStore implements RunStore {
     var files = new ConcurrentHashMap<NewFile, StoredFile>();
     try {
       SideBySide.forEach(
-          tasks,
-          PUT_AT_ONCE,
-          traces,
-          it -> files.put(it, storeTrace(it.folder(), it.content(), Optional.empty())));
+          tasks, PUT_AT_ONCE, traces, it -> files.put(it, storeTrace(it.folder(), it.content())));
       return traces.stream().map(files::get).toList();
     } catch (Unavailable e) {
       files.values().forEach(this::discard);
@@ -237,11 +233,6 @@ final class BucketStore implements RunStore {
   @Override
   public boolean isShared() {
     return true;
-  }
-
-  @Override
-  public void avoid(String node) {
-    // No copies go to nodes.
   }
 
   @Override

@@ -6,7 +6,6 @@ import static io.cutcheck.cluster.common.DurableFiles.syncFolder;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +41,10 @@ final class LocalReplicas implements Remover.Place {
   private final Set<FileName> bad = ConcurrentHashMap.newKeySet();
 
   private final Map<FileName, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
+
+  /** The scratch files that are being synced, by the names that they are to have. */
+  private final Map<FileName, HashedFile> arriving = new ConcurrentHashMap<>();
+
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<FileName> onDamage = _ -> {};
 
@@ -86,6 +89,7 @@ final class LocalReplicas implements Remover.Place {
   void keep(Map<FileName, HashedFile> spools, long stamp) throws IOException {
     List<FileStamps.Use> uses =
         spools.keySet().stream().map(file -> stamps.use(file, stamp)).toList();
+    arriving.putAll(spools);
     try {
       for (HashedFile spool : spools.values()) {
         activity.during(
@@ -103,6 +107,7 @@ final class LocalReplicas implements Remover.Place {
             return null;
           });
     } finally {
+      spools.forEach(arriving::remove);
       uses.forEach(FileStamps.Use::close);
     }
   }
@@ -174,11 +179,17 @@ final class LocalReplicas implements Remover.Place {
    * The file, if it is here and matches its hash. One that differs or can't be read is reported.
    */
   Optional<Path> sound(FileName file) {
+    return hashed(file).map(HashedFile::unchecked);
+  }
+
+  /** The same with its checksum. It must not be closed, which would delete it. */
+  Optional<HashedFile> hashed(FileName file) {
     Path path = folders.path(file);
     try {
-      if (Sha256.of(path).hash().equals(file.hash())) {
+      HashedFile copy = HashedFile.of(path);
+      if (copy.blob().hash().equals(file.hash())) {
         forgetFaults(file);
-        return Optional.of(path);
+        return Optional.of(copy);
       }
       unreadableSinceNanos.remove(file);
       if (bad.add(file)) {
@@ -207,6 +218,12 @@ final class LocalReplicas implements Remover.Place {
   /** The file without a check, for a reader that will check it itself. */
   Optional<Path> unchecked(FileName file) {
     return Optional.of(folders.path(file)).filter(it -> !bad.contains(file) && Files.exists(it));
+  }
+
+  /** The same for a peer, which need not wait until this disk has synced the file. */
+  Optional<Path> toSend(FileName file) {
+    HashedFile spool = arriving.get(file);
+    return unchecked(file).or(() -> Optional.ofNullable(spool).map(HashedFile::unchecked));
   }
 
   /** The same for one part of a file, which may be sound though the whole is not. */

@@ -42,7 +42,7 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
 
   private PeerEndpoint.Download file(Request call) throws Unavailable {
     return new PeerEndpoint.Download(
-        path(call, holders.disk()::unchecked),
+        path(call, holders.disk()::toSend),
         call.number("paced", 0) > 0 ? throttle::paced : in -> in);
   }
 

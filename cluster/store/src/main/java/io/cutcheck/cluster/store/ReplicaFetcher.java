@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -206,11 +205,8 @@ final class ReplicaFetcher {
   private void fetchAlone(Hold request, Wanted wanted, boolean paced) throws IOException {
     FileName file = wanted.file();
     var whole = new FileSlice(file.toString(), 0, wanted.blob());
-    Optional<HashedFile> here = scratch.borrow(file.run(), wanted.blob());
     try (HashedFile spool =
-        here.isPresent()
-            ? here.get()
-            : fromPeers(whole, request.sources(), paced, Slices.toScratch(whole, scratch))) {
+        fromPeers(whole, request.sources(), paced, Slices.toScratch(whole, scratch))) {
       disk.keep(file, spool, request.stamp());
     }
   }

@@ -6,7 +6,6 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.peer.Spread;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,18 +24,15 @@ final class ReplicaPlacement {
 
   /** The best of the ranked nodes to join those chosen, the best first. */
   static List<Member> candidates(List<Member> chosen, List<Member> ranked) {
-    return candidates(chosen, ranked, Set.of());
+    return best(chosen, ranked, Machines.of(chosen, ranked));
   }
 
   private static List<Member> best(
-      List<Member> chosen,
-      List<Member> ranked,
-      Set<String> spared,
-      Function<Placed, String> machine) {
+      List<Member> chosen, List<Member> ranked, Function<Placed, String> machine) {
     Set<String> ids =
         chosen.stream().map(Member::id).collect(Collectors.toCollection(HashSet::new));
     var rest = new ArrayList<>(ranked.stream().filter(member -> ids.add(member.id())).toList());
-    rest.sort(Comparator.comparing(member -> spared.contains(member.id())));
+
     var all = new ArrayList<>(chosen);
     while (!rest.isEmpty() && all.size() < chosen.size() + MOST) {
       Member next = Spread.farthest(all, rest, machine);
@@ -44,11 +40,6 @@ final class ReplicaPlacement {
       all.add(next);
     }
     return List.copyOf(all.subList(chosen.size(), all.size()));
-  }
-
-  /** The same, but one that is to be spared comes up only if no other will do, or for its zone. */
-  static List<Member> candidates(List<Member> chosen, List<Member> ranked, Set<String> spared) {
-    return best(chosen, ranked, spared, Machines.of(chosen, ranked));
   }
 
   /** The workers that should each take over one of these copies, which lie too close together. */
@@ -60,14 +51,9 @@ final class ReplicaPlacement {
         : List.of();
   }
 
-  static List<Member> candidates(Peers peers, String run, List<Member> chosen) {
-    return candidates(peers, run, chosen, Set.of());
-  }
-
   /** Those that have just failed a call come last. */
-  static List<Member> candidates(Peers peers, String run, List<Member> chosen, Set<String> spared) {
+  static List<Member> candidates(Peers peers, String run, List<Member> chosen) {
     List<Member> workers = peers.workers();
-    return peers.trustedFirst(
-        best(chosen, Peers.rank(run, workers), spared, Machines.of(chosen, workers)));
+    return peers.trustedFirst(best(chosen, Peers.rank(run, workers), Machines.of(chosen, workers)));
   }
 }

@@ -21,18 +21,19 @@ record ReplicaReader(
     ReplicaFetcher fetcher,
     ViewReader views,
     RepairQueue repairs) {
-  /** A copy that turns bad during the reading is caught by a second check. */
+  /**
+   * A copy that turns bad during the reading is caught by a second check, by the first one's CRCs.
+   */
   <T> T read(FileSlice slice, RunStore.CopyReader<T> reader) throws IOException {
     FileName file = FileName.parse(slice.file());
-    Optional<Path> local = Slices.isWhole(slice) ? disk.sound(file) : Optional.empty();
-    if (local.isPresent()) {
+    if (Slices.isWhole(slice) && disk.hashed(file).orElse(null) instanceof HashedFile local) {
       try {
-        T result = reader.read(local.get());
-        if (disk.sound(file).isPresent()) {
+        T result = reader.read(local.unchecked());
+        if (isUnchanged(file, local)) {
           return result;
         }
       } catch (IOException e) {
-        if (disk.sound(file).isPresent()) {
+        if (isUnchanged(file, local)) {
           throw e;
         }
       }
@@ -101,5 +102,17 @@ record ReplicaReader(
       disk.sound(file);
     }
     return result;
+  }
+
+  private boolean isUnchanged(FileName file, HashedFile copy) {
+    try {
+      if (copy.isSound()) {
+        return true;
+      }
+    } catch (IOException _) {
+      // The next look reports it.
+    }
+    disk.sound(file);
+    return false;
   }
 }

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
@@ -10,7 +8,6 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.peer.Spread;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,8 +16,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +29,15 @@ import java.util.stream.Stream;
  * fence above it.
  */
 final class ReplicaWriter {
-  private static final Duration SPARE_FOR = Duration.ofSeconds(10);
 
+  /**
+   * For so long this node's own sync comes first, since its failure spares the peers their work.
+   */
+  private static final Duration USUAL_SYNC = Duration.ofMillis(250);
+
+  private static final long SYNCED_BYTES_A_MILLISECOND = 200_000;
+  private static final int LARGE_UPLOADS_AT_ONCE = 2;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
   private static final int MOST_BYTES_SENT_ALONG = 256 << 10;
 
   private final Peers peers;
@@ -39,21 +46,22 @@ final class ReplicaWriter {
   private final ClusterTerms terms;
   private final Fence fence;
   private final BackgroundTasks tasks;
-  private final Cache<String, Boolean> spared;
+  private final ScratchFolder scratch;
 
-  ReplicaWriter(LocalReplicas disk, Replicator replicator, Fence fence) {
+  /** Many copies at once would all be late, and each would then be sent to a spare too. */
+  private final Semaphore turns = new Semaphore(LARGE_UPLOADS_AT_ONCE, true);
+
+  private final AtomicInteger largeUploads = new AtomicInteger();
+  private volatile boolean stopping;
+
+  ReplicaWriter(LocalReplicas disk, ScratchFolder scratch, Replicator replicator, Fence fence) {
+    this.scratch = scratch;
     this.disk = disk;
     this.replicator = replicator;
     this.fence = fence;
     peers = replicator.peers();
     terms = replicator.terms();
     tasks = replicator.tasks();
-    spared =
-        Caffeine.newBuilder()
-            .ticker(tasks.clock()::nanoTime)
-            .expireAfterWrite(SPARE_FOR)
-            .executor(Runnable::run)
-            .build();
   }
 
   /** What a file is. All but an upload may use a disk's reserve. */
@@ -63,30 +71,48 @@ final class ReplicaWriter {
     RESULT
   }
 
-  /** For a while, new runs' copies go elsewhere if they can: the node has other bytes to move. */
-  void spare(String node) {
-    spared.put(node, true);
+  void stopTakingRuns() {
+    stopping = true;
   }
 
-  /**
-   * This node comes first, and then the one that has the bytes already, unless that would waste a
-   * zone or a machine.
-   */
-  List<StoredFile> storeTraces(
-      List<RunStore.NewFile> traces, Optional<String> hasBytes, Purpose purpose, boolean small)
+  List<StoredFile> storeTraces(List<RunStore.NewFile> traces, Purpose purpose, boolean small)
+      throws IOException, InterruptedException {
+    if (small || purpose != Purpose.UPLOAD) {
+      return place(traces, purpose, small);
+    }
+    largeUploads.incrementAndGet();
+    boolean hasTurn = false;
+    try {
+      hasTurn = tasks.clock().<Boolean>await(LONGEST_WAIT, turns::tryAcquire);
+      if (!hasTurn) {
+        throw new Unavailable(
+            "this node gets uploads faster than it can store them; send some to others");
+      }
+      return place(traces, purpose, false);
+    } finally {
+      largeUploads.decrementAndGet();
+      turns.release(hasTurn ? 1 : 0);
+    }
+  }
+
+  /** This node comes first. If it takes no runs now, it only has the others fetch the files. */
+  private List<StoredFile> place(List<RunStore.NewFile> traces, Purpose purpose, boolean small)
       throws IOException, InterruptedException {
     StoreView view = terms.forWriter(null);
-    if (view.drains(peers.self().id())) {
+    boolean drains = view.drains(peers.self().id());
+    if (drains && purpose == Purpose.SUCCESSOR) {
       throw new Unavailable("this node is draining");
     }
     terms.requireSpan(view);
-    var first = new ArrayList<>(List.of(peers.self()));
-    hasBytes
-        .flatMap(peers::find)
-        .filter(node -> !peers.isSelf(node.id()))
-        .filter(node -> !Spread.fallsShort(List.of(peers.self(), node), peers.workers(), 2))
-        .ifPresent(first::add);
-    return store(traces, view, first, purpose, small);
+    boolean isFull = scratch.freeBytes() == 0;
+    if (purpose == Purpose.SUCCESSOR || !drains && !stopping && !isFull && peers.isWorker()) {
+      return store(traces, view, List.of(peers.self()), purpose, small);
+    }
+    try {
+      return store(traces, view, List.of(), purpose, small);
+    } catch (Unavailable e) {
+      throw isFull ? new Unavailable("this node's disk is full, and " + e.getMessage(), e) : e;
+    }
   }
 
   StoredFile save(String run, FileSlice logs, HashedFile file)
@@ -125,9 +151,11 @@ final class ReplicaWriter {
     String run = name.run();
     List<Member> first = staying(view, preferred);
     var nodes = new ArrayList<>(first);
-    Set<String> busy = Set.copyOf(spared.asMap().keySet());
-    nodes.addAll(staying(view, ReplicaPlacement.candidates(peers, run, first, busy)));
     String self = peers.self().id();
+    nodes.addAll(staying(view, ReplicaPlacement.candidates(peers, run, first)));
+    if (purpose == Purpose.UPLOAD && first.isEmpty()) {
+      nodes.removeIf(node -> peers.isSelf(node.id()));
+    }
     List<String> sources =
         Stream.concat(Stream.of(self), nodes.stream().limit(terms.copies()).map(Member::id))
             .distinct()
@@ -137,21 +165,24 @@ final class ReplicaWriter {
             .with(small ? enclosed(files) : List.of(), purpose != Purpose.UPLOAD);
     boolean isTrace = purpose != Purpose.RESULT;
     var unneeded = new LinkedHashSet<>(List.of(self));
+    Future<Void> kept = null;
     try (var _ = fence.hold(view.stamp())) {
-      keep(files, name);
+      kept = keep(files, name);
       if (isTrace) {
         CrashPoint.UPLOAD_KEPT.reach();
       }
+      boolean isCrowded = isTrace && !small && largeUploads.get() > LARGE_UPLOADS_AT_ONCE;
       List<String> replicas;
-
       try {
-        replicas = replicator.gather(request, nodes, view.layout()::isSpannedBy, true, unneeded);
+        replicas =
+            replicator.gather(
+                request, nodes, view.layout()::isSpannedBy, kept, isCrowded, unneeded);
       } catch (Unavailable e) {
         if (isTrace || first.isEmpty() || view.layout().isSpannedBy(first)) {
           throw e;
         }
         // No other machine takes the run now. Its reports are no less safe there than its logs.
-        replicas = replicator.gather(request, first, _ -> true, true, unneeded);
+        replicas = replicator.gather(request, first, _ -> true, kept, isCrowded, unneeded);
       }
       replicas.forEach(unneeded::remove);
       List<String> ownFirst =
@@ -163,7 +194,9 @@ final class ReplicaWriter {
                       it.getKey().toString(), it.getValue().blob(), ownFirst, view.stamp()))
           .toList();
     } finally {
-      if (unneeded.contains(self) && disk.unchecked(name).isEmpty()) {
+      if (unneeded.contains(self)
+          && (kept == null || kept.isDone())
+          && disk.unchecked(name).isEmpty()) {
         unneeded.remove(self);
       }
       files.forEach((each, file) -> fence.discard(each, file.blob(), List.copyOf(unneeded)));
@@ -179,11 +212,48 @@ final class ReplicaWriter {
     return enclosed;
   }
 
-  private void keep(Map<FileName, HashedFile> files, FileName name) throws Unavailable {
+  /** Begins this node's copy. If its sync is late, that goes on while the others are asked. */
+  private Future<Void> keep(Map<FileName, HashedFile> files, FileName name)
+      throws IOException, InterruptedException {
+    // The caller may close its files before this ends.
+    var own = new LinkedHashMap<FileName, HashedFile>();
+    var ended = new CountDownLatch(1);
+    Future<Void> kept = null;
     try {
-      disk.keep(files, name.stamp());
-    } catch (IOException e) {
-      throw new Unavailable("this node can't store " + name.run() + ": " + e.getMessage(), e);
+      for (var file : files.entrySet()) {
+        own.put(file.getKey(), scratch.duplicate(file.getValue()));
+      }
+      kept =
+          tasks.submit(
+              () -> {
+                try {
+                  disk.keep(own, name.stamp());
+                  return null;
+                } finally {
+                  ended.countDown();
+                  close(own);
+                }
+              });
+      long bytes = files.values().stream().mapToLong(it -> it.blob().bytes()).sum();
+      if (tasks
+          .clock()
+          .await(USUAL_SYNC.plusMillis(bytes / SYNCED_BYTES_A_MILLISECOND), ended::await)) {
+        kept.get();
+      }
+      return kept;
+    } catch (IOException | ExecutionException e) {
+      Throwable why = e instanceof ExecutionException ? e.getCause() : e;
+      throw new Unavailable("this node can't store " + name.run() + ": " + why.getMessage(), why);
+    } finally {
+      if (kept == null) {
+        close(own);
+      }
+    }
+  }
+
+  private static void close(Map<FileName, HashedFile> files) throws IOException {
+    for (HashedFile file : files.values()) {
+      file.close();
     }
   }
 

@@ -69,7 +69,7 @@ final class ReplicatedStore implements RunStore {
     fetcher = new ReplicaFetcher(disk, scratch, peers, throttle, clock);
     holders = new Holders(peers, disk, fetcher, views, new StallGuard(scratch.activity(), tasks));
     replicator = new Replicator(peers, holders, repairs, terms, tasks);
-    writer = new ReplicaWriter(disk, replicator, fence);
+    writer = new ReplicaWriter(disk, scratch, replicator, fence);
     reader = new ReplicaReader(self, disk, scratch, fetcher, views, repairs);
     survey = new Survey(catalog, peers, disk, terms, repairs, settings, clock);
     var loss =
@@ -120,22 +120,20 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
+  public StoredFile storeTrace(String run, HashedFile trace)
       throws IOException, InterruptedException {
-    return writer
-        .storeTraces(List.of(new NewFile(run, trace)), hasBytes, Purpose.UPLOAD, false)
-        .getFirst();
+    return writer.storeTraces(List.of(new NewFile(run, trace)), Purpose.UPLOAD, false).getFirst();
   }
 
   @Override
   public StoredFile storeSuccessor(NewFile pack) throws IOException, InterruptedException {
-    return writer.storeTraces(List.of(pack), Optional.empty(), Purpose.SUCCESSOR, false).getFirst();
+    return writer.storeTraces(List.of(pack), Purpose.SUCCESSOR, false).getFirst();
   }
 
   @Override
   public List<StoredFile> storeTraces(List<NewFile> traces)
       throws IOException, InterruptedException {
-    return writer.storeTraces(traces, Optional.empty(), Purpose.UPLOAD, true);
+    return writer.storeTraces(traces, Purpose.UPLOAD, true);
   }
 
   @Override
@@ -195,7 +193,12 @@ final class ReplicatedStore implements RunStore {
     sources.add(peers.self().id());
     var request = Hold.of(file, row.blob(), view.stamp(), sources, Hold.Mode.WRITE);
     replicator.gather(
-        request, peers.live(row.replicas()), view.layout()::isSpannedBy, false, new ArrayList<>());
+        request,
+        peers.live(row.replicas()),
+        view.layout()::isSpannedBy,
+        null,
+        false,
+        new ArrayList<>());
   }
 
   @Override
@@ -241,13 +244,9 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
-  public void avoid(String node) {
-    writer.spare(node);
-  }
-
-  @Override
   public void stopTakingCopies() {
     fetcher.stopTakingCopies();
+    writer.stopTakingRuns();
   }
 
   @Override

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -31,13 +33,17 @@ record Replicator(
    */
   private static final long SLOW_BYTES_A_MILLISECOND = 30_000;
 
+  private static final int CROWDED_PATIENCE = 4;
+
   private record Answer(Member node, Held held, Throwable failure) {}
 
   /**
    * Asks the first nodes, and one more for each that fails or dawdles.
    *
    * @param areApart whether a majority on those nodes counts
-   * @param justKept whether this node has just written the file and read it back
+   * @param ownCopy ends once this node has written the file and read it back; null if it is to be
+   *     asked like any other
+   * @param isCrowded whether this node has more to send than it can, so that any peer seems slow
    * @param touched takes every node that is asked, also if this fails
    * @return the replicas, those that have confirmed first
    */
@@ -45,7 +51,8 @@ record Replicator(
       Hold request,
       List<Member> nodes,
       Predicate<List<Member>> areApart,
-      boolean justKept,
+      Future<?> ownCopy,
+      boolean isCrowded,
       Collection<String> touched)
       throws IOException, InterruptedException {
     int wanted = terms.copies();
@@ -58,7 +65,10 @@ record Replicator(
     var pending = new ArrayList<Member>();
     var failures = new ArrayList<String>();
     boolean slow = false;
-    Duration patience = HEDGE_AFTER.plusMillis(request.blob().bytes() / SLOW_BYTES_A_MILLISECOND);
+    Duration patience =
+        HEDGE_AFTER
+            .plusMillis(request.blob().bytes() / SLOW_BYTES_A_MILLISECOND)
+            .multipliedBy(isCrowded ? CROWDED_PATIENCE : 1);
     while (true) {
       var asked = new ArrayList<>(confirmed);
       asked.addAll(pending);
@@ -74,10 +84,11 @@ record Replicator(
         pending.add(node);
         asked.add(node);
         touched.add(node.id());
-        if (justKept && peers.isSelf(node.id())) {
-          answers.add(new Answer(node, new Held(Hold.Copy.HERE, null), null));
+        Future<?> begun = peers.isSelf(node.id()) ? ownCopy : null;
+        if (begun != null && begun.isDone()) {
+          answers.add(answer(node, request, begun));
         } else {
-          tasks.once("a copy", () -> answers.add(answer(node, request)));
+          tasks.once("a copy", () -> answers.add(answer(node, request, begun)));
         }
       }
       if (suffice.test(confirmed)) {
@@ -128,10 +139,14 @@ record Replicator(
     return chosen.stream().map(Member::id).toList();
   }
 
-  private Answer answer(Member node, Hold request) {
+  private Answer answer(Member node, Hold request, Future<?> begun) {
     try {
-      return new Answer(node, holders.ask(node, request), null);
-    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      if (begun == null) {
+        return new Answer(node, holders.ask(node, request), null);
+      }
+      begun.get();
+      return new Answer(node, new Held(Hold.Copy.HERE, null), null);
+    } catch (IOException | ExecutionException | InterruptedException | RuntimeException | Error e) {
       request.files().forEach(repairs::lackingOnceNamed);
       return new Answer(node, null, e);
     }

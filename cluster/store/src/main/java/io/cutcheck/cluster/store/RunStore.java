@@ -43,17 +43,14 @@ public interface RunStore {
   }
 
   /**
-   * Stores a run's trace durably, as a new file. The caller still owns its scratch file.
-   *
-   * @param hasBytes a node that has {@linkplain ScratchFolder#lend lent} the same file to its
-   *     store, and so would be a replica that costs no transfer
+   * Stores a run's trace durably, as a new file. The caller still owns its scratch file. This node
+   * is a replica if it takes runs now, and has the room.
    */
-  StoredFile storeTrace(String run, HashedFile trace, Optional<String> hasBytes)
-      throws IOException, InterruptedException;
+  StoredFile storeTrace(String run, HashedFile trace) throws IOException, InterruptedException;
 
   /** The same for a pack that replaces a larger one. It makes room, so it may use the reserve. */
   default StoredFile storeSuccessor(NewFile pack) throws IOException, InterruptedException {
-    return storeTrace(pack.folder(), pack.content(), Optional.empty());
+    return storeTrace(pack.folder(), pack.content());
   }
 
   /** Fails if too few nodes are there to store a run, so that none need be read in vain. */
@@ -117,9 +114,6 @@ public interface RunStore {
 
   /** Whether the files lie apart from the nodes, so that they have no replicas among them. */
   boolean isShared();
-
-  /** A hint that the node is busy moving bytes, and should get no new copies for a while. */
-  void avoid(String node);
 
   /** This node is about to stop, so it leaves new runs' copies to others, if there are enough. */
   default void stopTakingCopies() {}

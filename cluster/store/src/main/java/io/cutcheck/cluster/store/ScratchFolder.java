@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,9 +14,6 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,7 +47,7 @@ public final class ScratchFolder {
   private final FileStore volume;
   private final long reserveBytes;
   private final DiskActivity activity;
-  private final Map<String, ReceivedUpload> lent = new ConcurrentHashMap<>();
+
   private final AtomicLong names = new AtomicLong();
 
   /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
@@ -105,27 +101,14 @@ public final class ScratchFolder {
     }
   }
 
-  /**
-   * Takes in a new run. It may use a quarter of the reserve, but then only on its way to a peer.
-   */
+  /** Takes in a new run. It may use a quarter of the reserve, but then only on its way to peers. */
   public ReceivedUpload upload(InputStream in, long maxBytes) throws IOException {
-    var checked = new ChecksumInputStream(in);
-    return fill(
-        reserveBytes - reserveBytes / 4,
-        (file, out) -> {
-          long bytes = Sha256.copyUnhashed(checked, out, maxBytes);
-          return new ReceivedUpload(file, bytes, checked.checksum());
-        });
+    return new ReceivedUpload(copy(in, maxBytes, reserveBytes - reserveBytes / 4));
   }
 
   /** The same, for a run that is packed here, or cut out of a larger upload. */
   public <E extends Exception> ReceivedUpload upload(Writer<E> writer) throws IOException, E {
-    return fill(
-        reserveBytes - reserveBytes / 4,
-        (file, out) -> {
-          long checksum = writeChecksummed(writer, out);
-          return new ReceivedUpload(file, Files.size(file), checksum);
-        });
+    return new ReceivedUpload(write(writer, reserveBytes - reserveBytes / 4));
   }
 
   /** Returns the checksum of what the writer has written. */
@@ -137,25 +120,15 @@ public final class ScratchFolder {
     return ChecksumInputStream.of(high, low);
   }
 
-  /**
-   * Takes in a peer's {@link ReceivedUpload}, and fails unless it is what the client sent there.
-   */
-  public HashedFile passedOn(InputStream in, long bytes, long checksum) throws IOException {
-    var checked = new ChecksumInputStream(in);
-    return fill(
-        reserveBytes / 2,
-        (file, out) -> {
-          Blob blob = Sha256.copy(checked, out, bytes);
-          checked.require(bytes, checksum);
-          return new HashedFile(file, blob, checksum);
-        });
-  }
-
   /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
   public HashedFile spool(InputStream in, long maxBytes) throws IOException {
+    return copy(in, maxBytes, reserveBytes / 2);
+  }
+
+  private HashedFile copy(InputStream in, long maxBytes, long keepFree) throws IOException {
     var checked = new ChecksumInputStream(in);
     return fill(
-        reserveBytes / 2,
+        keepFree,
         (file, out) -> {
           Blob blob = Sha256.copy(checked, out, maxBytes);
           return new HashedFile(file, blob, checked.checksum());
@@ -164,8 +137,13 @@ public final class ScratchFolder {
 
   /** Takes in another form of a new run. */
   public HashedFile write(Writer<IOException> writer) throws IOException {
+    return write(writer, reserveBytes / 2);
+  }
+
+  private <E extends Exception> HashedFile write(Writer<E> writer, long keepFree)
+      throws IOException, E {
     return fill(
-        reserveBytes / 2,
+        keepFree,
         (file, out) -> {
           MessageDigest digest = Sha256.newDigest();
           long checksum = writeChecksummed(writer, new DigestOutputStream(out, digest));
@@ -176,26 +154,6 @@ public final class ScratchFolder {
   /** The same file under a second name, so that each can be closed by itself. */
   public HashedFile duplicate(HashedFile original) throws IOException {
     return original.linkAs(newPath());
-  }
-
-  /** Until the result is closed, this node may become a replica of the run without fetching it. */
-  public Closeable lend(String run, ReceivedUpload upload) {
-    lent.put(run, upload);
-    return () -> lent.remove(run, upload);
-  }
-
-  /** A second name for what was lent for this run, if it is this very file. */
-  Optional<HashedFile> borrow(String run, Blob wanted) {
-    ReceivedUpload upload = lent.get(run);
-    try {
-      if (upload == null || upload.bytes() != wanted.bytes()) {
-        return Optional.empty();
-      }
-      HashedFile file = upload.hashed();
-      return file.blob().equals(wanted) ? Optional.of(duplicate(file)) : Optional.empty();
-    } catch (IOException damagedOrGone) {
-      return Optional.empty();
-    }
   }
 
   /** A name in this folder that nothing has yet. */

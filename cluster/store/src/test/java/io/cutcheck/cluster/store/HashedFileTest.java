@@ -27,7 +27,7 @@ class HashedFileTest {
     for (HashedFile file :
         List.of(
             upload.hashed(),
-            scratch.passedOn(new ByteArrayInputStream(sent), sent.length, upload.checksum()),
+            scratch.upload(out -> out.write(sent)).hashed(),
             scratch.spool(new ByteArrayInputStream(sent), sent.length),
             scratch.duplicate(scratch.write(out -> out.write(sent))))) {
       assertThat(file.blob()).isEqualTo(Sha256.of(sent));

@@ -11,7 +11,6 @@ import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,7 +29,7 @@ class OrphanTest {
       return node.call(
           () -> {
             try (HashedFile logs = store.scratch().write(out -> pack.writeWithNames(names, out))) {
-              return store.storeTrace(folder, logs, Optional.empty()).name();
+              return store.storeTrace(folder, logs).name();
             }
           });
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.cutcheck.cluster.common.Sha256;
-import io.cutcheck.cluster.common.TooLarge;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,28 +17,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReceivedUploadTest {
   private final byte[] sent = new byte[200_001];
-  private ScratchFolder peer;
+
   private ReceivedUpload arrival;
 
   @BeforeEach
   void arrive(@TempDir Path folder) throws IOException {
     new Random(1).nextBytes(sent);
-    peer = new ScratchFolder(folder.resolve("peer"), 0);
+
     arrival =
         new ScratchFolder(folder.resolve("first"), 0)
             .upload(new ByteArrayInputStream(sent), sent.length);
   }
 
   @Test
-  void eitherNodeNamesItByTheHashOfWhatTheClientSent() throws IOException {
-    assertThat(arrival.hashed().blob()).isEqualTo(Sha256.of(sent));
-    HashedFile passed = passOn(sent);
-    assertThat(passed.blob()).isEqualTo(Sha256.of(sent));
-    assertThat(passed.unchecked()).hasBinaryContent(sent);
+  void itIsNamedByTheHashOfWhatTheClientSent() throws IOException {
+    Files.write(arrival.unchecked(), flipped(0));
+    assertThat(arrival.hashed().blob()).isEqualTo(arrival.blob()).isEqualTo(Sha256.of(sent));
   }
 
   @Test
-  void neitherNodeGivesAHashToBytesThatHaveChangedSince() throws IOException {
+  void bytesThatHaveChangedSinceAreNeitherPackedNorKept() throws IOException {
     for (byte[] damaged :
         List.of(
             flipped(0),
@@ -48,9 +45,8 @@ class ReceivedUploadTest {
             Arrays.copyOf(sent, sent.length - 1),
             Arrays.copyOf(sent, sent.length + 1))) {
       Files.write(arrival.unchecked(), damaged);
-      assertThatIOException().isThrownBy(arrival::hashed).isNotInstanceOf(TooLarge.class);
-      assertThatIOException().isThrownBy(() -> passOn(damaged));
-      assertThat(peer.folder()).isEmptyDirectory();
+      assertThatIOException().isThrownBy(arrival::content);
+      assertThatIOException().isThrownBy(arrival.hashed()::makeDurable);
     }
   }
 
@@ -60,15 +56,11 @@ class ReceivedUploadTest {
         _ -> {
           throw new IOException("no tar");
         };
-    assertThatIOException().isThrownBy(() -> arrival.guess(failing)).withMessage("no tar");
+    assertThatIOException().isThrownBy(() -> arrival.peek(failing)).withMessage("no tar");
 
     Files.write(arrival.unchecked(), flipped(0));
 
-    assertThatIOException().isThrownBy(() -> arrival.guess(failing)).withMessageContaining("disk");
-  }
-
-  private HashedFile passOn(byte[] bytes) throws IOException {
-    return peer.passedOn(new ByteArrayInputStream(bytes), arrival.bytes(), arrival.checksum());
+    assertThatIOException().isThrownBy(() -> arrival.peek(failing)).withMessageContaining("disk");
   }
 
   private byte[] flipped(int index) {

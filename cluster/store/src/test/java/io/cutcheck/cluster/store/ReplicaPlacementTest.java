@@ -9,7 +9,6 @@ import io.cutcheck.cluster.peer.Peers;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,19 +33,6 @@ class ReplicaPlacementTest {
             .collect(groupingBy(member -> member, counting()));
     assertThat(copies).hasSize(100).doesNotContainKey(nodes.getFirst());
     assertThat(copies.values()).allMatch(count -> count > 320 && count < 480);
-  }
-
-  @Test
-  void aNodeIsSparedOnlyIfThatCostsNeitherACopyNorAZone() {
-    Member hot = node(0, "a");
-    List<Member> first = List.of(node(1, "b"));
-    Member same = node(2, "a");
-    Member other = node(3, "b");
-    Set<String> spared = Set.of(hot.id());
-    assertThat(ReplicaPlacement.candidates(first, List.of(hot, same, other), spared))
-        .containsExactly(same, other, hot);
-    assertThat(ReplicaPlacement.candidates(first, List.of(other, hot), spared))
-        .containsExactly(hot, other);
   }
 
   private static List<Member> twoMore(Member first, String run, List<Member> nodes) {

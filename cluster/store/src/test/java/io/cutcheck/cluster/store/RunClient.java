@@ -123,9 +123,7 @@ final class RunClient {
                   var call = Call.at(stores.catalogOf(node).barrier());
                   try (HashedFile logs = store.scratch().write(pack::writeTo)) {
                     StoredFile file =
-                        interlude.before(
-                            store.storeTrace(
-                                Pack.newFolder(cluster.random()), logs, Optional.empty()));
+                        interlude.before(store.storeTrace(Pack.newFolder(cluster.random()), logs));
                     var items = new ArrayList<RunUpload>();
                     for (RunClient run : runs) {
                       items.add(
@@ -157,7 +155,7 @@ final class RunClient {
         store.confirmTrace(old.logs(), tar);
         return isAcknowledged(catalog.execute(upload(node, call, sameAs, null)));
       }
-      StoredFile file = interlude.before(store.storeTrace(name, tar, Optional.empty()));
+      StoredFile file = interlude.before(store.storeTrace(name, tar));
       return isAcknowledged(naming(node, file, upload(node, call, sameAs, file)));
     }
   }

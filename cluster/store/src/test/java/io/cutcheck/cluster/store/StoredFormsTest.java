@@ -52,7 +52,7 @@ class StoredFormsTest {
           SimulatedNode node = cluster.node("n0");
           RunStore store = stores.of(node);
           HashedFile pack = store.scratch().spool(new ByteArrayInputStream(both), both.length);
-          StoredFile file = node.call(() -> store.storeTrace("first", pack, Optional.empty()));
+          StoredFile file = node.call(() -> store.storeTrace("first", pack));
           var call = Call.at(stores.catalog().position());
           var ofFirst = new FileSlice(file.name(), 0, Sha256.of(first.logs()));
           var ofSecond = new FileSlice(file.name(), RunClient.BYTES, Sha256.of(second.logs()));

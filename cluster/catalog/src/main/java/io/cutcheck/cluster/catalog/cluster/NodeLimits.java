@@ -76,6 +76,16 @@ public record NodeLimits(
         || logBytes > other.logBytes;
   }
 
+  /** With this memory, and the higher of each other limit. */
+  public NodeLimits withCountsOf(NodeLimits other) {
+    return new NodeLimits(
+        Math.max(lineBytes, other.lineBytes),
+        Math.max(processes, other.processes),
+        Math.max(events, other.events),
+        Math.max(logBytes, other.logBytes),
+        memoryBytes);
+  }
+
   private boolean covers(NodeLimits other) {
     return !other.hasMoreMemoryThan(this) && !other.allowsMoreThan(this);
   }

@@ -53,7 +53,7 @@ public final class WorkOff {
                       RejectedRuns.before(rows, false, longAgo(rows)),
                       RejectedRuns.before(rows, true, Math.min(cutoff(rows), longAgo(rows)))),
               Orders.STEP,
-              (tx, run) -> RejectedRuns.forget(tx, run.lastText())),
+              RejectedRuns::forget),
           new Chore(
               "old batches",
               rows -> BatchTable.expired(rows, cutoff(rows)),

@@ -8,14 +8,14 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * Why stored runs were rejected, for the clients that wait for them or ask for their reports. The
- * run has gone, and its name is free. This goes when the name is next used or deleted, or with age.
+ * run has gone, and its name is free. This goes when the name is deleted, or with age.
  */
 public final class RejectedRuns {
   /**
@@ -27,49 +27,64 @@ public final class RejectedRuns {
   public record Entry(
       long runId, String sha256, JsonNode problems, boolean acknowledged, long clock) {}
 
-  /** By name. */
+  /** By name and the hash of the tar. */
   public static final Table<Entry> REJECTED = new Table<>("rejected-run", Entry.class);
 
-  /** By whether it was acknowledged, its clock and its name. */
+  /** By whether it was acknowledged, its clock, and those. */
   private static final Table<Boolean> BY_AGE = new Table<>("rejected-run-age", Boolean.class);
 
-  /** By their names, those of these runs whose clients were told 202. */
-  public record Acknowledged(List<String> runs) implements Query<Map<String, Entry>> {
+  /**
+   * The last run of a name that was rejected after its client was told 202.
+   *
+   * @param sha256 that which it must have, or null for any
+   */
+  public record Acknowledged(String run, String sha256) implements Query<Optional<Entry>> {
     @Override
-    public Map<String, Entry> read(Rows rows) {
-      var found = new TreeMap<String, Entry>();
-      runs.forEach(
-          run ->
-              REJECTED
-                  .get(rows, run)
-                  .filter(Entry::acknowledged)
-                  .ifPresent(it -> found.put(run, it)));
-      return found;
+    public Optional<Entry> read(Rows rows) {
+      return (sha256 == null
+              ? REJECTED.values(rows, run)
+              : REJECTED.get(rows, run, sha256).stream())
+          .filter(Entry::acknowledged)
+          .max(Comparator.comparingLong(Entry::runId));
     }
   }
 
   private RejectedRuns() {}
 
   static void add(Transaction tx, RunRow run, JsonNode problems) {
+    String hash = run.facts().tar().hash();
+    boolean wasAcknowledged =
+        REJECTED.get(tx, run.name(), hash).filter(Entry::acknowledged).isPresent();
+    forget(tx, run.name(), hash);
     var entry =
         new Entry(
             run.id(),
-            run.facts().tar().hash(),
+            hash,
             problems,
-            run.facts().unvalidated().acknowledged(),
+            wasAcknowledged || run.facts().unvalidated().acknowledged(),
             ClusterState.clock(tx));
-    REJECTED.put(tx, entry, run.name());
-    BY_AGE.put(tx, true, kind(entry.acknowledged), entry.clock, run.name());
+    REJECTED.put(tx, entry, run.name(), hash);
+    BY_AGE.put(tx, true, kind(entry.acknowledged), entry.clock, run.name(), hash);
   }
 
-  public static void forget(Transaction tx, String run) {
-    if (REJECTED.get(tx, run).orElse(null) instanceof Entry entry) {
-      REJECTED.delete(tx, run);
-      BY_AGE.delete(tx, kind(entry.acknowledged), entry.clock, run);
+  static void forget(Transaction tx, String run) {
+    REJECTED.values(tx, run).toList().forEach(entry -> forget(tx, run, entry.sha256));
+  }
+
+  /** For one of the keys that {@link #before} gives. */
+  public static void forget(Transaction tx, Key place) {
+    List<Object> parts = place.parts();
+    forget(tx, (String) parts.get(parts.size() - 2), place.lastText());
+  }
+
+  private static void forget(Transaction tx, String run, String hash) {
+    if (REJECTED.get(tx, run, hash).orElse(null) instanceof Entry entry) {
+      REJECTED.delete(tx, run, hash);
+      BY_AGE.delete(tx, kind(entry.acknowledged), entry.clock, run, hash);
     }
   }
 
-  /** Keys that end in the names of those of one kind from before that reading of the clock. */
+  /** The places of those of one kind from before that reading of the clock. */
   public static Stream<Key> before(Rows rows, boolean acknowledged, long cutoff) {
     Key all = BY_AGE.key(kind(acknowledged));
     return rows.stream(all, all.with(cutoff)).map(Row::key);

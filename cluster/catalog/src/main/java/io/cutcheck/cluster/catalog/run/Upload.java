@@ -87,9 +87,7 @@ public record Upload(StoredFile file, List<RunUpload> runs)
         && lackToJoin(tx, upload, run).orElse(null) instanceof UploadOutcome.Kind lack) {
       return UploadOutcome.of(lack, old);
     }
-    if (old == null) {
-      RejectedRuns.forget(tx, run.name());
-    }
+
     RunTable.put(tx, old, run);
 
     if (upload.batch() != null) {

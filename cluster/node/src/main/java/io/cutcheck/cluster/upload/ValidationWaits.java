@@ -1,0 +1,147 @@
+package io.cutcheck.cluster.upload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Query;
+import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.run.RejectedRuns;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Lets a client's call wait until a run is validated or rejected, whichever machine reads it. */
+public final class ValidationWaits {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
+  /** The watch tells of every change of the run, but not of the nodes that it waits for. */
+  private static final Duration BETWEEN_READS = Duration.ofSeconds(3);
+
+  /**
+   * A run that was unvalidated. With neither part, it has been deleted.
+   *
+   * @param run null if it has gone
+   * @param problems null unless it was rejected
+   * @param awaited if only nodes that are away have the memory for it, some of those
+   */
+  public record State(RunRow run, JsonNode problems, List<String> awaited) {
+    boolean isOpen() {
+      return run != null && !run.isValidated() && !run.isLost();
+    }
+  }
+
+  record Read(String name, long id, String sha256) implements Query<State> {
+    @Override
+    public State read(Rows rows) {
+      if (RunTable.find(rows, name, id).orElse(null) instanceof RunRow run) {
+        return new State(run, null, run.isValidated() ? List.of() : awaited(rows, run));
+      }
+      Optional<RejectedRuns.Entry> rejected =
+          RejectedRuns.REJECTED.get(rows, name, sha256).filter(it -> it.runId() >= id);
+      return new State(null, rejected.map(RejectedRuns.Entry::problems).orElse(null), List.of());
+    }
+
+    private static List<String> awaited(Rows rows, RunRow run) {
+      long least = run.facts().leastMemoryBytes();
+      if (least == 0) {
+        return List.of();
+      }
+      List<String> large =
+          NodeLimits.ofWorkers(rows).entrySet().stream()
+              .filter(node -> node.getValue().memoryBytes() >= least)
+              .map(Map.Entry::getKey)
+              .toList();
+      return large.stream().anyMatch(node -> NodeRow.isUp(rows, node))
+          ? List.of()
+          : large.stream().limit(5).toList();
+    }
+  }
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private volatile boolean leaving;
+
+  public ValidationWaits(Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+  }
+
+  /** The node is about to leave, so the clients that wait are sent elsewhere. */
+  void leave() {
+    leaving = true;
+  }
+
+  /** For an upload, within its client's patience. The run is validated, or else has gone. */
+  State await(RunRow run) throws Unavailable, InterruptedException {
+    long start = clock.nanoTime();
+    State state =
+        await(
+            run,
+            WaitingClient.patienceLeft(),
+            WaitingClient::hasGone,
+            it -> it.isOpen() && it.awaited.isEmpty());
+    WaitingClient.hasWaited(clock.since(start));
+    if (!state.awaited.isEmpty()) {
+      throw new Unavailable(
+          ("this run is too large for the nodes that are here. %1$s has higher limits, and is away."
+                  + " If it is gone for good, run \"cutcheck cluster drain --server URL %1$s\"")
+              .formatted(String.join(" ", state.awaited)));
+    }
+    if (state.run != null && !state.run.isValidated()) {
+      throw new Unavailable(
+          state.run.isLost()
+              ? run.name() + " has lost its logs during the upload"
+              : run.name()
+                  + " is stored, but the cluster has been too busy to validate it; send it again,"
+                  + " or with \"Prefer: respond-async\"");
+    }
+    return state;
+  }
+
+  /**
+   * The state as soon as there is nothing to wait for, or when the time is up. It outlasts an
+   * election.
+   */
+  public State await(RunRow run, Duration limit, BooleanSupplier clientHasGone)
+      throws Unavailable, InterruptedException {
+    return await(run, limit, clientHasGone, State::isOpen);
+  }
+
+  private State await(
+      RunRow run, Duration limit, BooleanSupplier clientHasGone, Predicate<State> goesOn)
+      throws Unavailable, InterruptedException {
+    var query = new Read(run.name(), run.id(), run.facts().tar().hash());
+    var state = new State(run, null, List.of());
+    var changed = new Semaphore(1);
+    long start = clock.nanoTime();
+    try (Catalog.Watch _ = catalog.watch(RunTable.RUNS.key(run.name()), changed::release)) {
+      for (long readAt = start; goesOn.test(state) && !clock.hasElapsed(limit, start); ) {
+        if (clock.<Boolean>await(LOOK_EVERY, changed::tryAcquire)
+            || clock.hasElapsed(BETWEEN_READS, readAt)) {
+          changed.drainPermits();
+          try {
+            state = catalog.readRecent(query);
+            readAt = clock.nanoTime();
+          } catch (Unavailable election) {
+            clock.sleep(LOOK_EVERY);
+            changed.release();
+          }
+        }
+        if (goesOn.test(state) && (leaving || clientHasGone.getAsBoolean())) {
+          throw new Unavailable(
+              leaving ? "this node is stopping; ask another" : "the client has gone");
+        }
+      }
+    }
+    return state;
+  }
+}

@@ -1,0 +1,56 @@
+# An upload is stored, and nothing else
+
+Steps 5 and 6 of [one-queue](one-queue.md).
+
+**Problem.** A node validated each upload before it answered, ahead of all checks. So under overload validating crowded out verdicts, over half of all uploads were passed on to a less busy node, and a run whose job moved was parsed twice.
+
+## Where an unread run lives
+
+| design | for | against |
+| --- | --- | --- |
+| a row of its own kind, which becomes a run by the old `Upload`, applied late | no other code meets a run without facts | reports, deletion, pins, orders, files and jobs all need a second case. And the late `Upload` can be refused for a call that came between, after the client was told 202 |
+| **an ordinary run whose facts are a guess** | jobs, files, repair, retention, backups and rebuilds work as they are | what an upload does to its batch must be split into what can be undone and what can't |
+
+Only the second was built. The split:
+
+- **At once:** the member, its tags, its check. The manifest's tags are read at the upload, from the tar's index, so no tag comes late.
+- **At the validation:** mending rejections. Done at once, a bad run would have wiped out another shard's rejection of that name. The rows keep each upload's origin and position for that (`UnvalidatedMembers`).
+- **Not before the validation:** taking an expired member's place, and joining as a twin. Both destroy rows. The catalog answers `NEEDS_VALIDATION`, and the node stores the run without its batch, waits, and sends it again as a repeat.
+- A run from the same place as an unread one, by another path, gets 503 until the digests can tell them apart.
+
+A late rejection is dated to its upload's block, not its own. So a corrected run that was sent while the bad one waited is not late.
+
+**No batch passes with an unread run** for one reason: `Publish` records no verdict for it, and a pass needs every member's verdicts. The gate needed no change, and `GateModel`, which is about rates, no new state. The one place that did was the hook's "nothing is running": a member without a suite has no running verdict.
+`UnvalidatedRunsTest` holds seeded histories with late, repeated and reordered commands against that rule, and holds "202, then validated" against "validated, then recorded". `Recount` checks in every simulation that such a run has a job and no verdict.
+
+Found while designing, each now with a test:
+
+| hole | closed by |
+| --- | --- |
+| cancelling its only check left a run unread for good | `ValidationJob`, whenever its last job ends |
+| losing an unread run's logs overwrote the rejection that it had yet to mend, and finding them again removed both | that one moves to `RUN+again` |
+| a forced rebuild reads what it finds as a stored run, which is forgiven a stray file that may hold a log | those faults get 422 at once, also with `Prefer`, so such a tar is never stored |
+| a rejected run's name passed to other logs before its client asked | rejections are kept by name and hash |
+
+## Too large
+
+The row has the limits to read it with, at first those of the node that took it. So a worker gives the same answer as a node. If they are too low, the catalog looks for a node with higher ones, up or away, and has the job run again with those. Only memory needs that very node. The old way sent the bytes from node to node.
+A job's memory is a guess. If that proves too low, the job is put back and runs with all the memory. Only that attempt can reject it.
+
+## What it costs
+
+- A rejected run's bytes are on three disks until clean-up takes them, and a plain upload's run can be seen before its 201 or 422.
+- A plain `PUT` waits behind its batch's backlog, and gets 503 after 75 s. Its run keeps its place.
+- Reading and checking are one job, so the last runs of a burst end less evenly.
+
+## A burst of copies
+
+Parsing had spaced uploads out. Without it, 20 simulated full-size uploads to four nodes all copied at once, every copy looked late, and each was sent to a spare too.
+
+| | the last verdict, s, in the first history of `theSlowestNodesAlsoDecideABurstInTimeAfterAStop` |
+| --- | --- |
+| all at once | 124.6 |
+| two large uploads at a time | 120.2 |
+| and four times the patience while others wait | under 120 |
+
+A node's own sync used to come before any peer was asked. Now it gets 250 ms, and 5 ms a MB. After that the peers fetch the scratch file, and the own copy is one of three like any other.
