@@ -25,7 +25,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "import",
     description = "Turn another tool's logs into a run.",
-    subcommands = {ImportCommand.ImportShiVizCommand.class, ImportOtlpCommand.class})
+    subcommands = {
+      ImportCommand.ImportShiVizCommand.class,
+      ImportOtlpCommand.class,
+      ImportJepsenCommand.class
+    })
 final class ImportCommand {
   abstract static class ImportSubcommand implements Callable<Integer> {
     @Spec private CommandSpec spec;

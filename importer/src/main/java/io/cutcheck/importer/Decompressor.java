@@ -13,7 +13,7 @@ import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Decompresses the parts of one input, told by their content, within one limit for them all. */
-final class Decompressor {
+public final class Decompressor {
   /** By their first bytes. */
   private static final Map<String, String> OTHER_PACKINGS =
       Map.of(
@@ -27,14 +27,14 @@ final class Decompressor {
   private final int maxBytes;
   private int bytesLeft;
 
-  Decompressor(String source, int maxBytes) {
+  public Decompressor(String source, int maxBytes) {
     this.source = source;
     this.maxBytes = maxBytes;
     this.bytesLeft = maxBytes;
   }
 
   /** Returns what is not compressed as it is. */
-  byte[] decompress(byte[] input) throws ImportException {
+  public byte[] decompress(byte[] input) throws ImportException {
     String start = HexFormat.of().formatHex(input, 0, Math.min(input.length, Integer.BYTES));
     if (OTHER_PACKINGS.containsKey(start)) {
       throw new ImportException(

@@ -2,7 +2,7 @@ package io.cutcheck.importer;
 
 /** The input, or the pattern for it, can't be made into a run. The message says where and why. */
 public final class ImportException extends Exception {
-  ImportException(String message) {
+  public ImportException(String message) {
     super(message);
   }
 

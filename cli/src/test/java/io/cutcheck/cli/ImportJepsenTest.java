@@ -1,0 +1,239 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Jepsen's histories, from the file to the verdict. In the tables, "0 ok read 3" is an invocation
+ * with its completion, and "0 invoke read nil" and "0 +ok read 3" are one each.
+ */
+class ImportJepsenTest {
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0 ok write 4; 0 info write 4; 1 ok write 2; 1 ok read 4; 1 ok read 4       @ @
+          0 ok write 4; 0 info write 4; 1 ok write 2; 1 ok read 4; 1 ok read 2       @ @ no order allows read(2)
+          0 info write 0; 1 info write 0; 2 ok read 0                                @ @
+          0 ok write 0; 1 ok read nil                                                @ @ not linearizable
+          0 ok write 1; 0 ok write nil; 1 ok read nil                                @ --initial=1 @
+          0 ok read 0; 0 ok cas [0 1]; 0 ok read nil                                 @ --initial=0 @
+          0 ok read 0                                                                @ --workload=cas-register @ not linearizable
+          0 fail write 3; 1 ok read 3                                                @ @ not linearizable
+          0 ok write 1; 1 fail cas [1 2]                                             @ @
+          0 ok write 1; 1 fail cas [1 2] :error [:precondition-failed "no"]          @ @ no order allows differs(1)
+          0 invoke write 1; 1 ok read 1; 1 ok write "1"; 1 ok read 1                 @ @ not linearizable
+          0 ok write [:a 1]; 0 ok cas [:b [nil 2]]; 1 invoke read [:a nil]; 1 +ok read [:a 1] @ @
+          0 ok write [:a 1]; 1 invoke read [:b nil]; 1 +ok read [:b 1]               @ @ The key ":b"
+          0 ok append "a" :key 1; 0 ok append "a" :key 1; 1 ok get "aa" :key 1; 1 ok delete nil :key 1; 0 ok get nil :key 1 @ @
+          0 ok append "a" :key 1; 0 ok append "b" :key 1; 1 ok get "ba" :key 1       @ @ no order allows read("ba")
+          0 ok acquire nil; 1 info release nil; 2 ok acquire nil                     @ @
+          0 ok acquire nil; :nemesis +info start "cut"; 2 ok acquire nil             @ @ The last fault before it: "nemesis start"
+          0 ok enqueue 0; 0 ok enqueue 1; 0 ok enqueue 2; 1 info dequeue nil; 0 ok drain [1 2] @ @
+          0 ok enqueue 0; 0 ok enqueue 1; 0 ok drain [1 0]                           @ @ not linearizable
+          0 ok enqueue 0; 0 ok enqueue 1; 0 ok drain [0]                             @ @ not linearizable
+          0 ok enqueue 0; 0 ok enqueue 1; 1 info drain nil; 0 ok drain []            @ @
+          0 ok add 1; 0 info add 2; 0 info add 3; 1 ok read []; 1 ok read #{1 2}     @ @
+          0 ok add 1; 0 ok add 2; 1 ok read [2]                                      @ @ cause: lost
+          0 ok add 1; 0 fail add 2; 1 ok read [1 2]                                  @ @ cause: unexpected
+          0 ok add 2; 1 info add 3; 2 info add -1; 0 ok read 1; 0 ok read 5          @ @
+          0 ok add 2; 1 fail add 3; 0 ok read 5                                      @ @ cause: too high
+          0 ok add 2; 0 ok read 1                                                    @ @ cause: too low
+          0 ok read {0 5, 1 5}; 0 ok transfer {:from 0}; 0 ok read {0 0, 1 10}       @ @
+          0 ok read {0 5, 1 5}; 0 ok read {0 4, 1 5}                                 @ --workload=bank @ cause: wrong-total
+          0 ok read {0 5, 1 5}; 0 fail transfer {}                                   @ --initial=11 @ cause: wrong-total
+          0 ok read {0 10, 1 0}; 0 ok read {0 10, 1 nil}                             @ --workload=bank @ cause: nil-balance
+          0 ok read {0 11, 1 -1}                                                     @ --workload=bank @ cause: negative-value
+          0 ok generate 1; 1 ok generate "1"; 1 info generate nil; 1 fail generate nil @ @
+          0 ok generate [1 "a"]; 1 ok generate [1 "a"]                               @ @ cause: duplicated
+          0 info txn [[:append 1 1]]; 1 ok txn [[:r 1 []]]; 1 ok txn [[:r 1 [1]]]    @ @
+          0 fail txn [[:append 1 1]]; 1 ok txn [[:r 1 [1]]]                          @ --level=read-committed @ cause: G1a
+          0 fail txn [[:append 1 1]]; 1 ok txn [[:r 1 [1]]]                          @ --level=read-uncommitted @
+          0 ok txn [[:w 1 1] [:w 1 2]]; 1 ok txn [[:r 1 1]]                          @ --level=read-committed @ cause: G1b
+          0 ok txn [[:w 1 1]]; 1 ok txn [[:r 1 7]]                                   @ --level=read-uncommitted @ cause: garbage-read
+          0 ok txn [[:append 1 1] [:append 1 2]]; 1 ok txn [[:r 1 [2 1]]]            @ @ cause: incompatible-order
+          0 ok txn [[:append 1 1] [:append 2 1]]; 1 ok txn [[:append 1 2] [:append 2 2]]; 2 ok txn [[:r 1 [1 2]] [:r 2 [2 1]]] @ @ cause: G0
+          0 ok txn [[:w 1 1] [:r 2 1]]; 1 ok txn [[:w 2 1] [:r 1 1]]                 @ --level=read-committed @ cause: G1c
+          0 ok txn [[:append 1 1] [:append 2 1]]; 1 ok txn [[:r 1 [1]] [:r 2 nil]]   @ --level=snapshot-isolation @ cause: G-single-item
+          0 ok txn [[:w 1 1]]; 1 ok txn [[:w 2 1]]; 2 ok txn [[:r 1 1] [:r 2 nil]]; 3 ok txn [[:r 1 nil] [:r 2 1]] @ --level=snapshot-isolation @ cause: G-nonadjacent-item
+          0 ok txn [[:r 1 nil] [:w 2 1]]; 1 ok txn [[:r 2 nil] [:w 1 1]]             @ --level=snapshot-isolation @
+          0 ok txn [[:r 1 nil] [:w 2 1]]; 1 ok txn [[:r 2 nil] [:w 1 1]]             @ --level=serializable @ cause: G2-item
+          0 ok txn [[:r 1 nil] [:w 1 1]]; 1 ok txn [[:r 1 nil] [:w 1 2]]             @ --level=snapshot-isolation @ cause: lost-update
+          0 ok txn [[:append 1 1]]; 1 ok txn [[:r 1 []]]                             @ --level=strong-session-serializable @
+          0 ok txn [[:append 1 1]]; 0 ok txn [[:r 1 []]]                             @ --level=strong-session-serializable @ cause: G-single-item-process
+          0 ok txn [[:append 1 1]]; 1 ok txn [[:r 1 []]]                             @ @ cause: G-single-item-realtime
+          0 ok txn [[:w 1 1]]; 0 ok txn [[:w 1 2]]; 1 ok txn [[:r 1 1]]              @ @ cause: cyclic-versions
+          """)
+  void aHistoryPassesOrFailsForItsReason(String history, String option, String failure)
+      throws IOException {
+    Ran imported =
+        importing(Files.writeString(folder.resolve("history.edn"), edn(history)), option);
+    assertThat(imported.exit()).as(imported.err()).isZero();
+    Ran checked = check();
+    assertThat(checked.exit()).as(checked.out() + checked.err()).isEqualTo(failure == null ? 0 : 1);
+    assertThat(checked.out())
+        .contains(failure == null ? "as expected" : failure)
+        .doesNotContain("warning");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          0 ok write 1; 0 ok incr 1                        @ @ no workload has the functions [incr, write]
+          0 ok write 1; 0 ok incr 1                        @ --workload=cas-register @ entry 3, a incr of process 0
+          0 ok add 1                                       @ @ name it with --workload
+          0 ok add 1                                       @ --workload=set @ never read
+          0 ok add 1                                       @ --workload=sets @ --workload is one of
+          0 ok cas 1                                       @ @ must be [old new]
+          0 invoke read nil; 0 invoke read nil             @ @ invokes again
+          0 invoke read nil; 0 +ok write 1                 @ @ completed as a write
+          "c1" ok write 1                                  @ @ a client's is an integer
+          0 +done write 1                                  @ @ a type of invoke, ok, fail or info
+          0 ok write [1                                    @ @ history.edn:1: this is not EDN
+          0 ok write 1                                     @ --level=serializable @ --level is for
+          0 ok write 1                                     @ --initial=[ @ --initial is not EDN
+          0 ok enqueue nil                                 @ @ enqueues nil
+          0 ok txn [[:w 1 1]]; 1 ok txn [[:w 1 1]]         @ @ only if each value is written once
+          0 ok txn [[:append 1 1] [:r 1 1]]                @ @ which is no list
+          0 ok txn [[:append 1 1] [:rp 1 1]]               @ @ is neither
+          0 fail txn [[:w 1 1]]                            @ @ nothing to judge
+          0 ok txn [[:w 1 1]]                              @ --level=causal @ --level is strict-serializable
+          """)
+  void aHistoryThatBreaksAPremiseIsRefusedAndLeavesNothing(
+      String history, String option, String cause) throws IOException {
+    Ran imported =
+        importing(Files.writeString(folder.resolve("history.edn"), edn(history)), option);
+    assertThat(imported.exit()).isEqualTo(2);
+    assertThat(imported.err()).contains(cause);
+    assertThat(Files.createDirectories(folder.resolve("run"))).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFF; a comment\r\n"
+            + "({:type :invoke :f :write :value 1 :process 0}\r\n"
+            + "{:type :ok :f :write :value 1 :process 0}{:type :invoke :f :read :process 1} {:type"
+            + " :ok :f :read :value # :process 1})",
+        "#jepsen.history.Op{:index 0, :type :invoke, :process 0, :f :write, :value 1}\n"
+            + "#jepsen.history.Op{:index 1, :type :ok, :process 1, :f :read, :value #, :time 2.5}",
+        "[{'type':'invoke','f':'write','value':1,'process':0},\n"
+            + "{'type':'ok','f':'read','value':#,'process':1}]\n",
+        "{'type':'invoke','f':'write','value':1,'process':0}\n"
+            + "{'type':'ok','f':'read','value':#,'process':1}",
+        "0\t:invoke\t:write\t1\n"
+            + ":nemesis\t:info\t:start\tCut off {n1\n"
+            + "0\t:info\t:write\t1\ttimed out\n"
+            + "1\t:ok\t:read\t#\n",
+        "2024-01-02 10:00:00,100{GMT}\tINFO\t[jepsen test runner] jepsen.core: Running test\n"
+            + "2024-01-02 10:00:01,100{GMT}\tINFO\t[jepsen worker 0] jepsen.util: 0\t:invoke"
+            + "\t:write\t1\n"
+            + "INFO  jepsen.util - 1   :ok   :read   #\n"
+      })
+  void everyFormatIsReadFromAStore(String history) throws IOException {
+    for (int found = 1; found <= 2; found++) {
+      Path store = Files.createDirectories(folder.resolve("store" + found));
+      try (OutputStream out =
+          new GZIPOutputStream(Files.newOutputStream(store.resolve("history.edn.gz")))) {
+        out.write(
+            history
+                .replaceAll("#(?!j)", "" + found)
+                .replace('\'', '"')
+                .getBytes(StandardCharsets.UTF_8));
+      }
+      Path run = store.resolve("run");
+      Ran imported = cutcheck("import", "jepsen", store, "--out", run);
+      assertThat(imported.exit()).as(imported.err()).isZero();
+      assertThat(cutcheck("check", run, "--suite", run.resolve("suite.toml")).exit())
+          .isEqualTo(found - 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "hello\n",
+        "[{\"type\":\"invoke\",\"f\":\"write\",\"value\":1,\"process\":0},",
+        "[{\"type\":\"invoke\",\"f\":\"write\",\"value\":1,\"process\":0}",
+        "[{\"type\":\"invoke\",\"f\":\"write\",\"value\":1,\"process\":0}] [1]",
+        "[{:type :invoke :f :write :value 1 :process 0}",
+        "[{:type :invoke :f :write :value 1 :process 0}] [{:type :ok :f :write :value 1 :process"
+            + " 0}]",
+        "0\t:invoke\t:cas\t[1"
+      })
+  void aFileThatIsNoWholeHistoryIsRefused(String text) throws IOException {
+    Ran imported = importing(Files.writeString(folder.resolve("history"), text), null);
+    assertThat(imported.exit()).isEqualTo(2);
+    assertThat(imported.err()).contains("history");
+  }
+
+  @Test
+  void theReportOfAModelIsVerifiedWithoutItsSuite() throws IOException {
+    importing(
+        Files.writeString(folder.resolve("history.edn"), edn("0 ok acquire nil; 1 ok acquire nil")),
+        null);
+    Path run = folder.resolve("run");
+    Path report =
+        Files.writeString(
+            folder.resolve("report.json"),
+            cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--json", "--proofs")
+                .out());
+    Ran verified = cutcheck("verify", run, report);
+    assertThat(verified.exit()).as(verified.out() + verified.err()).isZero();
+    assertThat(verified.out()).contains("confirmed in full");
+  }
+
+  private Ran importing(Path input, String option) {
+    return cutcheck(
+        Stream.<Object>of("import", "jepsen", input, "--out", folder.resolve("run"), option)
+            .filter(it -> it != null)
+            .toArray());
+  }
+
+  private Ran check() {
+    return cutcheck("check", folder.resolve("run"), "--suite", folder.resolve("run/suite.toml"));
+  }
+
+  private static String edn(String history) {
+    return Stream.of(history.split("; "))
+        .map(it -> it.split(" ", 4))
+        .flatMap(
+            it ->
+                (it[1].matches("invoke|\\+.*")
+                        ? Stream.of(it[1].replace("+", ""))
+                        : Stream.of("invoke", it[1]))
+                    .map(
+                        type ->
+                            "{:process %s, :type :%s, :f :%s, :value %s}\n"
+                                .formatted(
+                                    it[0],
+                                    type,
+                                    it[2],
+                                    it[1].endsWith(type) || !it[2].matches("read|generate|drain")
+                                        ? it[3]
+                                        : "nil")))
+        .collect(Collectors.joining());
+  }
+}
