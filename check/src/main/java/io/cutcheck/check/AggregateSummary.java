@@ -16,12 +16,12 @@ import java.util.stream.Collectors;
 /** One aggregate at one cut: its value, the few members that matter most, and a sentence. */
 final class AggregateSummary {
   private static final int MOST_SHOWN = 5;
-  private static final int MOST_LISTED = 100_000;
 
   private record RankedMember(List<BoundMember> names, long value) {}
 
   private final Expr.Aggregate aggregate;
   private final List<BoundMember> around;
+  private final WitnessValues values;
   private final CutEvaluator evaluator;
   private final DecidingFacts facts;
   private final Fold fold;
@@ -40,11 +40,12 @@ final class AggregateSummary {
   AggregateSummary(
       Expr.Aggregate aggregate,
       List<BoundMember> around,
-      CutEvaluator evaluator,
+      WitnessValues values,
       DecidingFacts facts) {
     this.aggregate = aggregate;
     this.around = around;
-    this.evaluator = evaluator;
+    this.values = values;
+    this.evaluator = values.evaluator();
     this.facts = facts;
     this.fold = aggregate.fold();
     this.domain = aggregate.clauses().size() == 1 ? aggregate.clauses().getFirst().domain() : null;
@@ -73,9 +74,9 @@ final class AggregateSummary {
   /** The tuples of a join can be counted far more quickly than they can be listed. */
   private void addTuples(Expr.Aggregate count) {
     evaluator.forEachMemberWith(
-        true, count, around, (names, value) -> add(names, value) && nonZero <= MOST_LISTED);
-    if (nonZero > MOST_LISTED) {
-      selected = nonZero = total = evaluator.value(count, around);
+        true, count, around, (names, value) -> add(names, value) && nonZero <= MOST_SHOWN);
+    if (nonZero > MOST_SHOWN) {
+      selected = nonZero = total = values.of(count, around);
     }
     if (fold == Fold.SUM) {
       selected = memberCount();
@@ -84,7 +85,7 @@ final class AggregateSummary {
 
   private long memberCount() {
     Expr always = new Expr.BooleanLiteral(true, aggregate.span());
-    return evaluator.value(
+    return values.of(
         new Expr.Aggregate(Fold.COUNT, always, aggregate.clauses(), aggregate.span()), around);
   }
 
@@ -182,12 +183,12 @@ final class AggregateSummary {
   }
 
   private String largest() {
-    List<String> values =
+    List<String> terms =
         top.stream()
             .limit(Math.min(3, nonZero))
             .map(term -> term.value() + (isOverMessages() ? "" : " for " + describe(term.names())))
             .toList();
-    return values.size() < 2 ? "" : "; its largest terms are " + inWords(values, values.size());
+    return terms.size() < 2 ? "" : "; its largest terms are " + inWords(terms, terms.size());
   }
 
   private String lost() {

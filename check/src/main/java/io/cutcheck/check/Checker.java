@@ -242,7 +242,14 @@ public final class Checker {
     Query query = UnsetKeys.resolved(question, verifier.run()).query();
     ClockSkew skew = question.skew();
     return new WitnessExplainer(
-        trace, verifier.run(), detector.traceUnder(skew), query, skew, hints, safePoint);
+        trace,
+        verifier.run(),
+        verifier.joinedValues(skew),
+        detector.traceUnder(skew),
+        query,
+        skew,
+        hints,
+        safePoint);
   }
 
   /** How a query would be decided, and the warnings that its verdict would carry. */

@@ -37,6 +37,7 @@ final class PredicateWalk {
   private static final OptionalLong NOT_KNOWN = OptionalLong.empty();
 
   private final Query query;
+  private final WitnessValues values;
   private final CutEvaluator evaluator;
   private final DecidingFacts facts;
   private final ReadRecorder reads;
@@ -64,14 +65,15 @@ final class PredicateWalk {
   PredicateWalk(
       Trace trace,
       Query query,
-      CutEvaluator evaluator,
+      WitnessValues values,
       DecidingFacts facts,
       Optional<TippingEvent> tipping) {
-    this.reads = new ReadRecorder(trace, evaluator, facts);
+    this.reads = new ReadRecorder(trace, values.evaluator(), facts);
     this.tipping = tipping;
     this.trace = trace;
     this.query = query;
-    this.evaluator = evaluator;
+    this.values = values;
+    this.evaluator = values.evaluator();
     this.facts = facts;
   }
 
@@ -137,7 +139,7 @@ final class PredicateWalk {
     for (CutEvaluator.PathEdge edge :
         edges.subList(0, Math.min(edges.size(), PathStory.MOST_EDGES))) {
       DecidingFacts own = facts.emptyCopy();
-      new PredicateWalk(trace, query, evaluator, own, Optional.empty())
+      new PredicateWalk(trace, query, values, own, Optional.empty())
           .visitMember(edge.generator(), scope, edge.names(), TRUE);
       births.add(own.events().stream().max(Comparator.comparingInt(event -> trace.ranks()[event])));
       visitMember(edge.generator(), scope, edge.names(), TRUE);
@@ -185,8 +187,8 @@ final class PredicateWalk {
 
   /** By how much: the two sides at the cut and, if that differs, without the tipping event. */
   private String compare(Expr.Comparison it, List<BoundMember> scope) {
-    long left = evaluator.value(it.left(), scope);
-    long right = evaluator.value(it.right(), scope);
+    long left = values.of(it.left(), scope);
+    long right = values.of(it.right(), scope);
     String now = left + " against " + right;
     String earlier =
         tipping
@@ -236,7 +238,7 @@ final class PredicateWalk {
     if (aggregates++ >= MOST_AGGREGATES) {
       return;
     }
-    var summary = new AggregateSummary(aggregate, outer, evaluator, facts);
+    var summary = new AggregateSummary(aggregate, outer, values, facts);
     // The terms of a total that is off are innocent, however large or few they are.
     boolean anonymous = summary.isCrowd() || aggregate.fold() == Fold.SUM && lean == Lean.OFF;
     if (sentences.size() < MOST_SENTENCES) {

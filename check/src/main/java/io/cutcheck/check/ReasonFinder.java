@@ -49,7 +49,8 @@ final class ReasonFinder {
     facts = new DecidingFacts(trace, cut);
     search = new LeadUpSearch(trace, facts);
     inOrder = Comparator.comparingInt(event -> trace.ranks()[event]);
-    CutEvaluator evaluator = explainer.evaluatorOfFacts(cut);
+    WitnessValues values = explainer.valuesOfFacts(cut);
+    CutEvaluator evaluator = values.evaluator();
     Optional<TippingEvent> last = TippingEvent.of(trace, witness, evaluator);
     List<String> markers = last.map(it -> it.endMarkers(query.predicate())).orElse(List.of());
     // What tips a question about the end is only that the run ends.
@@ -57,7 +58,7 @@ final class ReasonFinder {
         !markers.isEmpty()
             || query.predicate().descendants().anyMatch(Expr.Ended.class::isInstance)
                 && Arrays.equals(cut, trace.events().fullCut());
-    var walk = new PredicateWalk(trace, query, evaluator, facts, last.filter(_ -> !aboutTheEnd));
+    var walk = new PredicateWalk(trace, query, values, facts, last.filter(_ -> !aboutTheEnd));
     details = walk.sentences();
     path = walk.path();
     unbalancing =

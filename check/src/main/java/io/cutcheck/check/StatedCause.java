@@ -44,7 +44,9 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
             .map(Outcome.Witness::cut)
             .orElseGet(explainer.trace().events()::fullCut);
     try {
-      return key(explainer.evaluatorOfFacts(cut)).map(key -> withKey(verdict, key)).orElse(verdict);
+      return key(explainer.valuesOfFacts(cut).evaluator())
+          .map(key -> withKey(verdict, key))
+          .orElse(verdict);
     } catch (QueryError e) {
       return warned(verdict, "does not fit this run: " + e.getMessage());
     } catch (OutOfSteps | CheckerLimitReached _) {

@@ -14,6 +14,7 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.JoinedValues;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.witness.CutEvaluator;
@@ -32,6 +33,7 @@ import java.util.function.Predicate;
 public record WitnessExplainer(
     Trace trace,
     Run run,
+    JoinedValues joined,
     Trace ordered,
     Query query,
     ClockSkew skew,
@@ -101,8 +103,9 @@ public record WitnessExplainer(
     return new WitnessMinimizer(ordered, it -> test.test(evaluator.at(it)), meter).minimize(cut);
   }
 
-  CutEvaluator evaluatorOfFacts(int[] cut) {
-    return evaluator(cut, Meter.of(MORE_FOR_FACTS * steps(), safePoint));
+  WitnessValues valuesOfFacts(int[] cut) {
+    Meter meter = Meter.of(MORE_FOR_FACTS * steps(), safePoint);
+    return new WitnessValues(evaluator(cut, meter), joined, cut, meter);
   }
 
   private CutEvaluator evaluator(int[] cut, Meter meter) {

@@ -112,6 +112,58 @@ class CostlySpellingsTest {
         });
   }
 
+  /** Each holder tells the next by a message, but the last is told too soon if it is broken. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "any(k in q.holds for p, q in pairs(procs) for k in p.holds)",
+        "any(p.holds[j] == q.holds[k] and p != q for p in procs for j in p.holds for q in procs for"
+            + " k in q.holds)"
+      })
+  void noTwoHoldOneLock(String predicate) throws Exception {
+    assertScales(
+        predicate,
+        (logs, operations, broken) -> {
+          for (int turn = 1; turn <= operations; turn++) {
+            int process = turn % CLIENTS;
+            logs.add(
+                process,
+                "take",
+                "'set':{'holds':{'a':1}}"
+                    + (turn > 1 ? ",'recv':['m%d']".formatted(turn - 1) : ""));
+            String send = "'send':[{'id':'m%d','to':'c%d'}]".formatted(turn, (turn + 1) % CLIENTS);
+            boolean keeps = broken && turn == operations - 1;
+            logs.add(process, "pass", keeps ? send : send + ",'set':{'holds':{'a':null}}");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ended and any(ts(f) - ts(e) > 5 and not any(ts(g) > ts(e) and ts(g) < ts(f) for g in"
+            + " events if label(g) == 'ack') for e in events if label(e) == 'ack' for f in events"
+            + " if label(f) == 'ack')",
+        "ended and any(count(ts(y) - ts(x) >= ts(b) - ts(a) for x in events if label(x) == 'call'"
+            + " for y in events if label(y) == 'ack' and y.x == x.x) == 1 for a in events if"
+            + " label(a) == 'call' for b in events if label(b) == 'ack' and b.x == a.x)",
+        "ended and any(label(s) == 'ack' and max(e.x if ts(e) < ts(s) else 0 for p in procs for e"
+            + " in history(p)) > s.x for s in events)"
+      })
+  void noAnswerIsLate(String predicate) throws Exception {
+    assertScales(
+        predicate,
+        (logs, operations, broken) -> {
+          for (int call = 1; call <= operations; call++) {
+            logs.add(call % CLIENTS, "call", "'set':{'x':%d}".formatted(call));
+            for (int wait = 0; broken && call == operations - 9 && wait < 9; wait++) {
+              logs.add(0, "wait", "'set':{'x':%d}".formatted(call + 1));
+            }
+            logs.add(call % CLIENTS, "ack", "'set':{'x':%d}".formatted(call));
+          }
+        });
+  }
+
   private static void assertScales(String predicate, Workload workload) throws Exception {
     Verdict small = check(predicate, workload, OPERATIONS, false);
     Verdict large = check(predicate, workload, 4 * OPERATIONS, false);

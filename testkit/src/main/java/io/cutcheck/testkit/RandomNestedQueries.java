@@ -128,6 +128,53 @@ public final class RandomNestedQueries {
             .formatted(rare(one[0], one[0]), all, other[1], random.between(0, 3), one[1]));
   }
 
+  /** Many cases beside a few long ranges, of which only short stretches can match. */
+  public String deadline() {
+    String[] first =
+        random
+            .of(
+                "sender(a);for a in inflight for b in sent",
+                "a;for a in procs for b in events",
+                "a;for a in procs for k in a.log for b in sent")
+            .split(";");
+    String value = random.of("ts(#)", "#.up", "#.x + #.up");
+    return "any(%s %s %s + %d and (7 * seq(%s) + seq(p)) %% 5 == %d %s for p in procs)"
+        .formatted(
+            value.replace("#", "p"),
+            relation(),
+            value.replace("#", first[0]),
+            random.between(-25, 25),
+            first[0],
+            random.between(0, 4),
+            first[1]);
+  }
+
+  /**
+   * Two that have the same at one cut, though they differ in something, as two holders of a lock.
+   */
+  public String exclusion() {
+    String rarely = "seq(#) %% %d == %d".formatted(random.between(2, 5), random.between(0, 1));
+    String holds =
+        random.of(rarely, "#.a and #.b", "label(#) == 'tick'", "#.x == 1").replace('\'', '"');
+    String both = holds.replace("#", "p") + " and " + holds.replace("#", "q");
+    String differs = random.of("p != q", "p != q", "p.up != q.up", "p.up // 4 != q.up // 4");
+    return random.of(
+        "any(%s and %s and %s for p in procs for q in procs)"
+            .formatted(
+                both, differs, random.of("p.a == q.a", "p.role == q.role", "p.x // 9 == q.x // 9")),
+        "any(p.log[j] == q.log[k] and %s and %s for p in procs for j in p.log for q in procs for k in q.log)"
+            .formatted(both, random.of("j != k", "j // 2 != k // 2", differs)),
+        "any(k in q.txn and %s and %s for p in procs for k in p.txn for q in procs)"
+            .formatted(both, differs),
+        "any(m.kind == n.kind and %s and %s for m in inflight for n in inflight)"
+            .formatted(
+                random.of("m != n", "src(m) != src(n)", "m.txn != n.txn"),
+                "not lost(m) and not lost(n) and "
+                    + holds.replace("#", "sender(m)")
+                    + " and "
+                    + holds.replace("#", "sender(n)")));
+  }
+
   /** A pair with nothing between its two, or beyond one of them. */
   public String nothingBetween() {
     String value = random.of("ts(#)", "seq(#)", "#.x + seq(#)");

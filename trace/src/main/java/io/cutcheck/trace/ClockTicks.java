@@ -18,24 +18,55 @@ public final class ClockTicks {
 
   // By the rank of a timestamp.
   private final int[] lastBefore;
+
+  // By event, since neighbouring events have ranks far apart.
   private final int[] firstAfter;
+  private final int[] lastInPast;
 
   /** The run's timestamps must all be comparable. */
   public ClockTicks(Trace trace, BigDecimal skew) {
     this.ranks = trace.timestampRanks();
     this.lastBefore = new int[ranks.count() + 1];
-    this.firstAfter = new int[ranks.count() + 1];
-    Arrays.fill(firstAfter, NEVER);
-    Timestamps.SkewOrder order = trace.timestamps().within(skew);
+    int[] deadlines = new int[ranks.count() + 1];
+    Arrays.fill(deadlines, NEVER);
+    Timestamps.SkewOrder order = orderOfRanks(trace.timestamps(), skew);
     int ticks = 0;
     for (int rank = 1, passed = 1; rank <= ranks.count(); rank++) {
       int before = passed;
-      while (order.precedes(ranks.example(passed), ranks.example(rank))) {
-        firstAfter[passed++] = ticks + 1;
+      while (order.precedes(passed, rank)) {
+        deadlines[passed++] = ticks + 1;
       }
       ticks += passed > before ? 1 : 0;
       lastBefore[rank] = ticks;
     }
+    this.firstAfter = new int[trace.events().count()];
+    this.lastInPast = new int[firstAfter.length];
+    trace
+        .events()
+        .inStep(
+            (from, to) -> {
+              for (int event = from; event < to; event++) {
+                firstAfter[event] = deadlines[ranks.of(event)];
+                lastInPast[event] = lastBefore[ranks.latestInPast(event)];
+              }
+            });
+  }
+
+  /**
+   * Integers that differ by more than the skew differ by more than its whole part, and the other
+   * way round.
+   */
+  private Timestamps.SkewOrder orderOfRanks(Timestamps times, BigDecimal skew) {
+    if (!times.allIntegers()
+        || !times.allFixedPoint()
+        || skew.compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) >= 0) {
+      Timestamps.SkewOrder ofEvents = times.within(skew);
+      return (earlier, later) -> ofEvents.precedes(ranks.example(earlier), ranks.example(later));
+    }
+    long[] floors = ranks.floors(times);
+    long whole = skew.longValue();
+    return (earlier, later) ->
+        Long.compareUnsigned(floors[later - 1] - floors[earlier - 1], whole) > 0;
   }
 
   public int count() {
@@ -47,13 +78,21 @@ public final class ClockTicks {
     return lastBefore[ranks.of(event)];
   }
 
+  /**
+   * Whether {@link #lastBefore} is {@link #lastInPast}. Mostly an event has the latest time in its
+   * past.
+   */
+  boolean needsLastByItself(int event) {
+    return ranks.of(event) == ranks.latestInPast(event) || lastBefore(event) == lastInPast[event];
+  }
+
   /** The last tick that any event in this one's causal past needs, itself included, or 0. */
   public int lastInPast(int event) {
-    return lastBefore[ranks.latestInPast(event)];
+    return lastInPast[event];
   }
 
   /** The first tick that needs the event because of its own timestamp, or {@link #NEVER}. */
   public int firstAfter(int event) {
-    return firstAfter[ranks.of(event)];
+    return firstAfter[event];
   }
 }

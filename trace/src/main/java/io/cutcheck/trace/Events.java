@@ -9,6 +9,8 @@ import java.util.Arrays;
  */
 public final class Events {
   private static final int BLOCK_BITS = 7;
+  private static final int EVENTS_PER_PART = 1 << 15;
+  private static final int EVENTS_PER_STRETCH = 128;
   private static final char MIXED = Character.MAX_VALUE;
 
   /** So few stay in the cache anyway, and whether a block is mixed would be hard to predict. */
@@ -77,6 +79,27 @@ public final class Events {
   public boolean isIn(int event, int[] cut) {
     int process = processOf(event);
     return event - first[process] < cut[process];
+  }
+
+  /** Takes the events from one up to another, which are of one process. */
+  @FunctionalInterface
+  interface Stretch {
+    void accept(int from, int to);
+  }
+
+  /**
+   * Covers the events a like part of each log at a time, so that what is looked up by their times
+   * mostly stays in the processor's cache.
+   */
+  void inStep(Stretch action) {
+    int parts = count() / Math.max(EVENTS_PER_PART, EVENTS_PER_STRETCH * processCount()) + 1;
+    for (long part = 0; part < parts; part++) {
+      for (int process = 0; process < processCount(); process++) {
+        action.accept(
+            first[process] + (int) (countOf(process) * part / parts),
+            first[process] + (int) (countOf(process) * (part + 1) / parts));
+      }
+    }
   }
 
   /** The cut in which every event is done. */

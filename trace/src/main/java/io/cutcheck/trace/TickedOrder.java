@@ -89,7 +89,7 @@ public final class TickedOrder {
     int end = plain.events().first(process + 1);
     for (int event = plain.events().first(process); event < end; event++) {
       int count = firstNeed[event];
-      // The first receipt and the tick are written in any case, and kept without a branch.
+      // The first receipt and the tick are written in any case, and kept if they are needed.
       edges[count] = sends.length == 0 ? 0 : sends[Math.min(receipts[event], sends.length - 1)];
       for (int more = receipts[event + 1] - receipts[event] - 1; more > 0; more--) {
         edges[count + more] = sends[receipts[event] + more];
@@ -97,8 +97,7 @@ public final class TickedOrder {
       count += receipts[event + 1] - receipts[event];
       int latest = ticks.lastInPast(event);
       edges[count] = eventOf(latest);
-      firstNeed[event + 1] =
-          count + ((known - latest & ~(ticks.lastBefore(event) - latest)) >>> 31);
+      firstNeed[event + 1] = count + (known < latest && ticks.needsLastByItself(event) ? 1 : 0);
       known = latest;
     }
   }

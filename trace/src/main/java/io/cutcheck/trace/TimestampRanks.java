@@ -51,6 +51,11 @@ public final class TimestampRanks {
     return examples.getInt(rank - 1);
   }
 
+  /** By rank less 1, its timestamp, rounded down. */
+  long[] floors(Timestamps times) {
+    return times.floorsOf(examples.elements(), examples.size());
+  }
+
   private void rankByCounting(Timestamps times, long least, int width) {
     int[] byTime = new int[width + 1]; // from 1, and 0 for no timestamp
     for (int event = 0; event < own.length; event++) {

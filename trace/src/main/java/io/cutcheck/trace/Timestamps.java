@@ -154,6 +154,15 @@ public final class Timestamps {
     return byFloor != 0 ? byFloor : Long.compare(fractions.get(event), fractions.get(other));
   }
 
+  /** The {@link #floorOf} each of some events. In a loop of their own, the cache misses overlap. */
+  long[] floorsOf(int[] some, int count) {
+    long[] found = new long[count];
+    for (int at = 0; at < count; at++) {
+      found[at] = floors.get(some[at]);
+    }
+    return found;
+  }
+
   /** The exact order for a skew that is not negative, and has at most {@link #MOST_DIGITS}. */
   public SkewOrder within(BigDecimal skew) {
     SkewOrder general = (earlier, later) -> exact(earlier).add(skew).compareTo(exact(later)) < 0;

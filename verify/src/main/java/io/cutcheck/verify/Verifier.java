@@ -2,6 +2,7 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.DeclaredAbsences;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
@@ -122,8 +123,14 @@ public final class Verifier {
    * @throws OutOfSteps if the meter runs out first
    */
   public long valueAt(Question peak, int[] cut, Meter meter) {
-    return new CutEvaluator(run, cut, peak.skew(), meter)
-        .value(UnsetKeys.resolved(peak, run).query().predicate(), List.of());
+    Expr expr = UnsetKeys.resolved(peak, run).query().predicate();
+    return joinedValues(peak.skew())
+        .at(cut, expr, meter)
+        .orElseGet(() -> new CutEvaluator(run, cut, peak.skew(), meter).value(expr, List.of()));
+  }
+
+  public JoinedValues joinedValues(ClockSkew skew) {
+    return new JoinedValues(joins, skew);
   }
 
   /**

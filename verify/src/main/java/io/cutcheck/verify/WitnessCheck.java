@@ -8,7 +8,6 @@ import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.JoinPlan;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
-import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.witness.CutEvaluator;
 import java.util.List;
 import java.util.Optional;
@@ -62,15 +61,11 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
 
   /** Nothing if the join gives up. */
   private Optional<Boolean> joined(Expr predicate, int[] cut) {
-    CutInterval all = joins.allCuts(skew);
-    // These have one more entry, for the ticks of a bound on skew.
-    int[] lower = all.lower().clone();
-    int[] upper = all.upper().clone();
-    System.arraycopy(cut, 0, lower, 0, cut.length);
-    System.arraycopy(cut, 0, upper, 0, cut.length);
+
     try {
       return Optional.of(
-          all.between(lower, upper, meter)
+          joins
+              .only(cut, skew, meter)
               .flatMap(
                   box ->
                       joins.trueCut(

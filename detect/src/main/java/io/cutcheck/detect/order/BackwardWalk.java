@@ -65,7 +65,8 @@ public final class BackwardWalk {
 
   /** A cause is mostly a few hops back, each the last message that somebody had received. */
   private boolean isOnTrail(int start, int goal) {
-    Edges needs = order.needs();
+    EventOrder logged = order.withoutTicks();
+    Edges needs = start < logged.events().count() ? logged.needs() : order.needs();
     int end = events.first(events.processOf(goal) + 1);
     for (int hop = 0, event = start; hop < TRAIL_HOPS; hop++) {
       int edge = needs.first(event + 1) - 1;

@@ -13,6 +13,9 @@ final class StrongComponents {
   private static final int UNSEEN = 0;
   private static final int PLACED = -1;
 
+  /** Sorting one in so many events costs less than a pass over all. */
+  private static final int SMALL_BOX = 4;
+
   final int[] sweep;
   final BitSet joinsNext = new BitSet();
 
@@ -29,16 +32,20 @@ final class StrongComponents {
   StrongComponents(EventOrder parent, Edges needs, int[] least, int[] greatest) {
     this.events = parent.events();
     this.needs = needs;
+    int open = Arrays.stream(greatest).sum() - Arrays.stream(least).sum();
+    boolean keepsOrder = needs == parent.needs() && !parent.hasGroups();
+    if (keepsOrder && open < parent.openCount() / SMALL_BOX) {
+      this.marks = new int[0];
+      this.sweep = byRank(parent, least, greatest, open);
+      return;
+    }
     this.marks = new int[events.count()];
     Arrays.fill(marks, PLACED);
-    int open = 0;
     for (int process = 0; process < least.length; process++) {
       int first = events.first(process);
       Arrays.fill(marks, first + least[process], first + greatest[process], UNSEEN);
-      open += greatest[process] - least[process];
     }
     this.sweep = new int[open];
-    boolean keepsOrder = needs == parent.needs() && !parent.hasGroups();
     for (int rank = 0; rank < parent.openCount(); rank++) {
       int event = parent.eventAt(rank);
       if (marks[event] == UNSEEN && (keepsOrder || needsOnlyPlaced(event))) {
@@ -50,6 +57,19 @@ final class StrongComponents {
         step();
       }
     }
+  }
+
+  private int[] byRank(EventOrder parent, int[] least, int[] greatest, int open) {
+    int[] ranks = parent.ranks();
+    long[] ranked = new long[open];
+    for (int process = 0, count = 0; process < least.length; process++) {
+      for (int event = events.first(process) + least[process];
+          event < events.first(process) + greatest[process];
+          event++) {
+        ranked[count++] = (long) ranks[event] << Integer.SIZE | event;
+      }
+    }
+    return RadixSort.lowHalvesByHigh(ranked, parent.openCount());
   }
 
   /** So it is for most events, which then need no search. */

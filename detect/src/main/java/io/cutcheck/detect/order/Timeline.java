@@ -179,14 +179,20 @@ public final class Timeline {
     RankedEdges edges = plain.rankedEdges();
     int[] labels = edges.newLabels();
     int[] ranks = plain.ranks();
-    for (int event = 0; event < ranks.length; event++) {
-      since[event] = ticks.lastInPast(event);
-      labels[ranks[event] + 1] = Math.max(0, lastTick + 1 - ticks.firstAfter(event));
-    }
+    plain.forEachOpenStretch(
+        (from, to) -> {
+          for (int event = from; event < to; event++) {
+            since[event] = ticks.lastInPast(event);
+            labels[ranks[event] + 1] = Math.max(0, lastTick + 1 - ticks.firstAfter(event));
+          }
+        });
     edges.spreadBackward(labels);
-    for (int event = 0; event < ranks.length; event++) {
-      until[event] = lastTick - labels[ranks[event] + 1];
-    }
+    plain.forEachOpenStretch(
+        (from, to) -> {
+          for (int event = from; event < to; event++) {
+            until[event] = lastTick - labels[ranks[event] + 1];
+          }
+        });
     for (int done = 0; done < hub.length; done++) {
       since[hub[done]] = done + 1;
       until[hub[done]] = done;

@@ -131,6 +131,22 @@ class JoinSolverTest {
         seed -> asPossibly(new RandomNestedQueries(seed)::extremeOfHistories));
   }
 
+  @Test
+  void agreesWithBruteForceOnDeadlines() {
+    compare(
+        RUNS / 40,
+        seed -> RandomRuns.withHistory(seed, 3, 45),
+        seed -> asPossibly(new RandomNestedQueries(seed)::deadline));
+  }
+
+  @Test
+  void agreesWithBruteForceOnTurns() {
+    compare(
+        RUNS / 4,
+        seed -> RandomRuns.withHistory(seed, 2, 30),
+        seed -> asPossibly(new RandomNestedQueries(seed)::exclusion));
+  }
+
   private static RandomRun longer(long seed) {
     return seed % 4 == 0
         ? RandomRuns.withHistory(seed, 2, 80)

@@ -10,14 +10,16 @@ import io.cutcheck.verify.formula.NameMatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the values on which a self-join wants two members to disagree, as two replicas on an entry.
  *
  * <p>Let an earlier name range over the same as the table's, and meet all that a row must to be in
  * the bucket that it probes. Then it is a row of that bucket itself. So if each bucket has just one
- * such value, no two disagree, and the table need not be probed at all. The earlier name's side
- * must not read the table, or it would be no value of its own row.
+ * such value, or one at a time ({@link Handovers}), no two disagree, and the table need not be
+ * probed at all. The same goes for a state with its key. The earlier name's side must not read the
+ * table, or it would be no value of its own row.
  */
 final class Disagreements {
   private Disagreements() {}
@@ -30,28 +32,39 @@ final class Disagreements {
   static List<JoinFormula> of(Block block, Access access, List<JoinFormula> ready) {
     List<Name> bound = Lists.filter(access.names(), block.names()::contains);
     List<JoinFormula> values = new ArrayList<>();
-    for (JoinFormula conjunct :
-        bound.size() == 1 && access.proves() ? ready : List.<JoinFormula>of()) {
-      if (conjunct instanceof Operation(Operator operator, List<JoinFormula> sides)
-          && operator == Operator.NOT_EQUAL
-          && Lists.any(sides, side -> Collections.disjoint(side.names(), bound))) {
-        for (Name earlier : conjunct.names()) {
-          NameMatch.of(bound, List.of(earlier))
-              .filter(it -> !bound.contains(earlier) && hasEqualSides(it.in(conjunct)))
-              .filter(
-                  it ->
-                      Lists.all(
-                          ready, test -> !choosesRows(test, access) || isGiven(it.in(test), block)))
-              .ifPresent(
-                  _ ->
-                      sides.stream()
-                          .map(access.inTable())
-                          .filter(it -> access.names().containsAll(it.names()) && !it.readsCut())
-                          .forEach(values::addFirst));
-        }
+    for (NameMatch match : access.proves() ? matches(bound, ready) : List.<NameMatch>of()) {
+      if (Lists.all(ready, test -> !choosesRows(test, access) || isGiven(match.in(test), block))) {
+        ready.stream()
+            .filter(it -> it instanceof Operation test && test.operator() == Operator.NOT_EQUAL)
+            .filter(it -> hasEqualSides(match.in(it)))
+            .filter(
+                it -> Lists.any(it.operands(), side -> Collections.disjoint(side.names(), bound)))
+            .flatMap(it -> it.operands().stream())
+            .filter(side -> !Collections.disjoint(side.names(), bound))
+            .map(access.inTable())
+            .filter(it -> access.names().containsAll(it.names()) && !it.readsCut())
+            .forEach(values::add);
       }
     }
     return values;
+  }
+
+  /** Each way to put earlier names in the place of the table's one or two. */
+  private static List<NameMatch> matches(List<Name> bound, List<JoinFormula> ready) {
+    List<Name> earlier =
+        ready.stream()
+            .flatMap(it -> it.names().stream())
+            .distinct()
+            .filter(it -> !bound.contains(it))
+            .toList();
+    return earlier.stream()
+        .flatMap(
+            one ->
+                bound.size() == 1
+                    ? Stream.of(List.of(one))
+                    : earlier.stream().map(other -> List.of(one, other)))
+        .flatMap(names -> NameMatch.of(bound, names).stream())
+        .toList();
   }
 
   /** Whether the table may be filtered or hashed by the conjunct. */

@@ -107,6 +107,34 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
     }
   }
 
+  /**
+   * The value at a consistent cut of an expression that reads no name from outside, and has no
+   * generator.
+   */
+  public long valueAt(Expr expr, ClockSkew skew, int[] cut, Meter meter) {
+    long[] value = new long[1];
+    list(
+        formulas -> formulas.project(List.of(), List.of(expr)),
+        false,
+        only(cut, skew, meter).orElseThrow(),
+        meter,
+        row -> value[0] = row.values[0]);
+    return value[0];
+  }
+
+  /** The box of just this cut, if it is consistent. */
+  public Optional<CutInterval> only(int[] cut, ClockSkew skew, Meter meter) {
+    CutInterval all = allCuts(skew);
+    // These have one more entry, for the ticks of a bound on skew.
+    int[] lower = all.lower().clone();
+    int[] upper = all.upper().clone();
+    System.arraycopy(cut, 0, lower, 0, cut.length);
+    System.arraycopy(cut, 0, upper, 0, cut.length);
+    return Arrays.equals(upper, all.upper())
+        ? Optional.of(new CutInterval(all.order(), upper, upper))
+        : all.between(lower, upper, meter);
+  }
+
   /** All consistent cuts under a bound on skew, which the run must allow. */
   public CutInterval allCuts(ClockSkew skew) {
     return CutInterval.whole(clocks.order(skew));

@@ -43,12 +43,16 @@ final class OrderedRows {
   private final int[] kept;
   private final RowBuffer pairs;
   private final Sink pairing;
+  private final boolean onlyDrops;
   private int used;
   private int left;
   private long cases;
   private long casesLeft;
 
-  /** The slot has each case's bucket, and in what goes to {@code next} a row of the table. */
+  /**
+   * The slot has each case's bucket, and in what goes to {@code next} a row of the table. Without a
+   * {@code next} it pairs none, and only drops those that no row is good for.
+   */
   OrderedRows(
       BlockContext context,
       CandidateTable table,
@@ -69,6 +73,7 @@ final class OrderedRows {
     this.demands = new long[all.size()][kept.length];
     this.pairs = new RowBuffer(context, bucketSlot, false, next);
     this.pairing = pairs.filledBy(this::pair);
+    this.onlyDrops = next == null;
     context.charge((long) (STEPS_PER_ROW + all.size()) * table.size());
     long[] byRow = new long[table.size()];
     for (int at = 0; at < all.size(); at++) {
@@ -194,7 +199,10 @@ final class OrderedRows {
       for (int at = 0; at < used; at++) {
         meets &= offers[at][place] >= demands[at][row];
       }
-      if (meets) {
+      if (meets && onlyDrops) {
+        kept[left++] = row;
+        return;
+      } else if (meets) {
         pairs.add(row, rows[place]);
       }
     }

@@ -101,7 +101,7 @@ final class Requirements {
     add(small, large, false, cheap);
   }
 
-  private static boolean isInequality(JoinFormula test) {
+  static boolean isInequality(JoinFormula test) {
     return test instanceof Operation it
         && (it.operator() == Operator.LESS || it.operator() == Operator.AT_MOST);
   }

@@ -33,6 +33,9 @@ final class TableJoin implements Sink {
   /** The rows are put in order once cases have met each of them more often than this. */
   private static final int FEW_MEETINGS = 2;
 
+  /** Pairing the rows of such buckets costs no more than putting them in order. */
+  private static final int SMALL_BUCKET = 4;
+
   private final LoopNest nest;
   private final BlockContext context;
   private final TableSpec spec;
@@ -63,6 +66,7 @@ final class TableJoin implements Sink {
   private Consumer<RowBatch> byValues;
   private Consumer<RowBatch> byOrder;
   private Consumer<RowBatch> byNest;
+  private Consumer<RowBatch> byPieces;
   private Sink binding;
   private Sink toRows;
 
@@ -156,7 +160,11 @@ final class TableJoin implements Sink {
     nest.scan(spec, ahead == null ? table : nest.steady(ahead.spec.probes(), table))
         .push(nest.start(context.unit()));
     tree = new ZoneTree(context, table);
-    if (Lists.any(differing, it -> hull(it).isExactInEachZone())) {
+    if (Lists.any(differing, it -> hull(it).isExactInEachZone())
+        || tree.largestBucket > SMALL_BUCKET
+            && Lists.any(
+                differing,
+                it -> Handovers.keepOneValue(context, table, nest.compiler.compile(it)))) {
       throw new NoMatches();
     }
     settled = spec.settled() | Conjunct.mask(spec.own()) & ~table.open;
@@ -166,6 +174,7 @@ final class TableJoin implements Sink {
     byValues = new ConjunctFilter(context, nest.slot, tests.get(false), zones::compile);
     byOrder = new ConjunctFilter(context, nest.slot, tests.get(true), zones::compile);
     byNest = nest.zonePruner(spec, zones, this::summary);
+    byPieces = FinerRows.of(nest, spec, table, zoneSlot);
     var restriction = List.of(new Conjunct(spec.access().restriction(), 0));
     Sink restricted =
         spec.access().restriction().equals(Constant.TRUE) ? next : nest.filter(restriction, next);
@@ -262,6 +271,7 @@ final class TableJoin implements Sink {
       }
       byNest.accept(batch);
       if (depth == 0) {
+        byPieces.accept(batch);
         byRequirements(batch);
       }
     }

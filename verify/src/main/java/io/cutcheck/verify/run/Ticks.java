@@ -37,9 +37,15 @@ public final class Ticks {
     long whole = capped.longValue();
     // Both terms may overflow, but their difference is small.
     long part = capped.scaleByPowerOfTen(Timestamps.PLACES).longValue() - whole * Timestamps.ONE;
+    RankedTimes times = new RankedTimes(run, ranks);
     for (int later = 1, earlier = 1, ticks = 0; later < lastBefore.length; later++) {
       int first = earlier;
-      while (precedes(run, ranks.example(earlier), ranks.example(later), skew, whole, part)) {
+      while (run.hasFixedPointTimestamps()
+          ? precedes(times, earlier, later, whole, part)
+          : run.timestamp(ranks.example(earlier))
+                  .add(skew)
+                  .compareTo(run.timestamp(ranks.example(later)))
+              < 0) {
         firstAfter[earlier++] = ticks + 1;
       }
       lastBefore[later] = ticks += earlier > first ? 1 : 0;
@@ -47,15 +53,10 @@ public final class Ticks {
   }
 
   private static boolean precedes(
-      Run run, int earlier, int later, BigDecimal skew, long whole, long part) {
-    if (!run.hasFixedPointTimestamps()) {
-      return run.timestamp(earlier).add(skew).compareTo(run.timestamp(later)) < 0;
-    }
-    long fraction = run.timestampFraction(later) - run.timestampFraction(earlier);
+      RankedTimes times, int earlier, int later, long whole, long part) {
+    long fraction = times.fractions[later] - times.fractions[earlier];
     long borrowed = fraction < 0 ? 1 : 0;
-    int order =
-        Long.compareUnsigned(
-            run.timestampFloor(later) - run.timestampFloor(earlier) - borrowed, whole);
+    int order = Long.compareUnsigned(times.floors[later] - times.floors[earlier] - borrowed, whole);
     return order > 0 || order == 0 && fraction + borrowed * Timestamps.ONE > part;
   }
 

@@ -160,6 +160,16 @@ class JoinCheckerTest {
         RUNS / 4, seed -> RandomRuns.withHistory(seed, 2, 16), RandomNestedQueries::rankAmongPairs);
   }
 
+  @Test
+  void dropsOnlyCasesThatNoPieceMatches() {
+    forShape(RUNS / 15, seed -> RandomRuns.withHistory(seed, 3, 45), RandomNestedQueries::deadline);
+  }
+
+  @Test
+  void followsHandovers() {
+    forShape(RUNS / 2, seed -> RandomRuns.withHistory(seed, 2, 30), RandomNestedQueries::exclusion);
+  }
+
   private static void forShape(
       int runs, LongFunction<RandomRun> source, Function<RandomNestedQueries, String> shape) {
     Set<Boolean> answers = new HashSet<>();

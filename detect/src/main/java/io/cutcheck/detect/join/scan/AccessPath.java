@@ -65,6 +65,11 @@ record AccessPath(
         && fallback.map(it -> it.path().guarantees(condition)).orElse(true);
   }
 
+  /** The same way to a table whose rows are pieces of this one's. */
+  AccessPath toPieces(Table pieces) {
+    return new AccessPath(pieces, binds, links, zoneTests, List.of(), guaranteed, fallback);
+  }
+
   AccessPath unless(Scalar when, AccessPath other) {
     return new AccessPath(
         table,

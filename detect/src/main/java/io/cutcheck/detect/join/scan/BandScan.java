@@ -4,6 +4,8 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.algebra.ScalarInequality;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.query.Lists;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,14 +17,22 @@ import java.util.Optional;
  * left to the zones, and if most have one, it stops trying.
  */
 final class BandScan {
+  /** What becomes of a case with a short band. */
+  @FunctionalInterface
+  interface Taker {
+    /**
+     * Is given the rows that pass, of which there are some. False leaves the case to the caller.
+     */
+    boolean takes(Batch batch, int row, IntList tableRows);
+  }
+
   private static final int STEPS_PER_ROW = 8;
   private static final int STEPS_PER_THRESHOLD = 4;
   private static final int LEAST_TRIED = 4 * Batch.CAPACITY;
 
   private final Scope scope;
-  private final Nest nest;
   private final HashIndex index;
-  private final Pairing pairing;
+  private final Taker taker;
   private final SortedBuckets sorted;
 
   /** Those with aggregates come last, and only a case that needs them asks for them. */
@@ -32,20 +42,15 @@ final class BandScan {
   private final long[][] needed;
   private final Batch cases = new Batch();
   private final int[] someRows = new int[Batch.CAPACITY];
+  private final IntList passing = new IntArrayList();
   private long tried;
   private long missed;
 
   private BandScan(
-      Scope scope,
-      Nest nest,
-      HashIndex index,
-      Pairing pairing,
-      List<Threshold> thresholds,
-      int cheap) {
+      Scope scope, HashIndex index, Taker taker, List<Threshold> thresholds, int cheap) {
     this.scope = scope;
-    this.nest = nest;
     this.index = index;
-    this.pairing = pairing;
+    this.taker = taker;
     this.thresholds = thresholds;
     this.cheap = cheap;
     this.needed = new long[thresholds.size()][Batch.CAPACITY];
@@ -56,7 +61,7 @@ final class BandScan {
 
   /** Nothing with fewer than two thresholds, since a bucket's summary tests one as well. */
   static Optional<BandScan> of(
-      Scope scope, Nest nest, AccessPath path, RowValues rows, HashIndex index, Pairing pairing) {
+      Scope scope, AccessPath path, RowValues rows, HashIndex index, Taker taker) {
     List<Threshold> times = TimeThreshold.of(path);
     List<Threshold> values =
         thresholdsOf(Lists.flatMap(rows.tests, ScalarInequality::impliedBy), scope, rows);
@@ -72,7 +77,7 @@ final class BandScan {
     }
     return all.size() < 2
         ? Optional.empty()
-        : Optional.of(new BandScan(scope, nest, index, pairing, all, cheap));
+        : Optional.of(new BandScan(scope, index, taker, all, cheap));
   }
 
   private static List<Threshold> thresholdsOf(
@@ -84,7 +89,10 @@ final class BandScan {
     return tried < LEAST_TRIED || 4 * missed < 3 * tried;
   }
 
-  /** Leaves in the arrays the cases that it has not paired, and returns how many those are. */
+  /**
+   * Leaves in the arrays the cases that are neither taken nor without a match, and returns how many
+   * those are.
+   */
   int scan(Batch batch, int[] rows, int[] buckets, int count) {
     int left = scan(batch, rows, buckets, count, cheap);
     if (left > 0 && cheap < thresholds.size()) {
@@ -110,22 +118,20 @@ final class BandScan {
     int left = 0;
     for (int i = 0; i < count; i++) {
       int width = sorted.findBand(buckets[i], needed, used, i);
-      if (width > SortedBuckets.WIDEST_BAND) {
+      if (width > SortedBuckets.WIDEST_BAND
+          || width > 0 && !isTaken(batch, rows[i], sorted.passing(needed, used, i))) {
         rows[left] = rows[i];
         buckets[left++] = buckets[i];
-      } else if (width > 0) {
-        pair(batch, rows[i], sorted.passing(needed, used, i));
       }
     }
     return left;
   }
 
-  private void pair(Batch batch, int row, long passing) {
-    for (long bits = passing; bits != 0; bits &= bits - 1) {
-      if (pairing.add(batch, row, sorted.rowAt(Long.numberOfTrailingZeros(bits)))
-          && nest.isSettled(batch, row)) {
-        return;
-      }
+  private boolean isTaken(Batch batch, int row, long bits) {
+    passing.clear();
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      passing.add(sorted.rowAt(Long.numberOfTrailingZeros(rest)));
     }
+    return bits == 0 || taker.takes(batch, row, passing);
   }
 }

@@ -72,14 +72,8 @@ final class HashIndex {
   }
 
   /** Gives a new filter a zone for each bucket, with the bucket's number. */
-  void summarise(Table table, ZoneFilter filter) {
-    filter.addZones(bucketCount());
-    int[] zones = new int[Batch.CAPACITY];
-    for (int start = 0; start < table.size(); start += Batch.CAPACITY) {
-      Batch batch = table.rowsFrom(start);
-      System.arraycopy(bucketOfRow, start, zones, 0, batch.size());
-      filter.summarise(batch, zones);
-    }
+  void summarise(ZoneFilter filter) {
+    filter.summariseAll(bucketOfRow, bucketCount());
   }
 
   int bucketOf(int row) {

@@ -28,6 +28,7 @@ final class JoinOrder {
   /** Nothing is known of it. This only favours the order that can test an aggregate early. */
   private static final double SHARE_THAT_PASSES_AGGREGATES = 0.5;
 
+  private final Scope scope;
   private final List<BoundName> names;
   private final List<Scalar> conditions;
   private final AccessPaths paths;
@@ -41,6 +42,7 @@ final class JoinOrder {
   JoinOrder(Scope scope, List<BoundName> names, List<Scalar> conditions, List<Scalar> needed) {
     // An aggregate hashes a table once, but makes its tuples for many rows.
     this.costOfHashing = scope.isOutermost() ? COST_OF_HASHING : 0;
+    this.scope = scope;
     this.names = names;
     this.conditions = conditions;
     this.paths = new AccessPaths(scope, conditions, needed.size() > conditions.size());
@@ -94,7 +96,7 @@ final class JoinOrder {
     double total = 0;
     for (int place = 0; place < order.size(); place++) {
       AccessPath path = order.get(place);
-      tuples *= path.fanOut();
+      tuples = Math.min(tuples * path.fanOut(), tuples + PieceFilter.cost(scope, path));
       total += tuples + (path.links().isEmpty() ? 0 : costOfHashing * path.table().size());
       tuples *= Lists.any(path.zoneTests(), JoinOrder::isDisagreement) ? SHARE_THAT_DISAGREES : 1;
       if (!EarlyAggregates.after(place, order, conditions).isEmpty()) {

@@ -23,6 +23,7 @@ final class Pairing {
   private final int[] cases = new int[Batch.CAPACITY];
   private final int[] rows = new int[Batch.CAPACITY];
   private int size;
+  private long made;
 
   Pairing(Scope scope, AccessPath path, Stage next) {
     this.scope = scope;
@@ -54,8 +55,14 @@ final class Pairing {
     }
   }
 
+  /** How many pairs it has pushed on. */
+  long made() {
+    return made;
+  }
+
   void flush(Batch batch) {
     if (size > 0) {
+      made += size;
       pairs.copy(batch, cases, size);
       binds.forEach(this::bind);
       scope.context.meter.charge(Filter.STEPS_PER_BATCH + (long) STEPS_PER_PAIR * size);

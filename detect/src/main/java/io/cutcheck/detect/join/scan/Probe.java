@@ -4,6 +4,7 @@ import io.cutcheck.detect.join.algebra.Scalar;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.Node;
 import io.cutcheck.query.Lists;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import java.util.function.IntPredicate;
 final class Probe implements Stage {
   private static final int LARGE_BUCKET = 16;
   private static final int PROBES_BEFORE_ZONES = 3;
-  private static final int MEETINGS_BEFORE_BANDS = 2;
+  private static final int MEETINGS_BEFORE_SORTING = 2;
 
   /** Summaries are made once the pairs are more than one in so many of the table's rows. */
   private static final int ROWS_PER_PAIR = 8;
@@ -44,6 +45,8 @@ final class Probe implements Stage {
   /** Null before it has been tried, and where it is of no use. */
   private BandScan bands;
 
+  private BandScan pieces;
+  private long pairsBeforePieces;
   private boolean triedBands;
   private long rowsMet;
 
@@ -61,6 +64,7 @@ final class Probe implements Stage {
     this.keys = scope.compile(probes);
     this.cost = 2 + probes.stream().mapToInt(Scope::costOf).sum();
     this.pairing = new Pairing(scope, path, next);
+    this.pairsBeforePieces = PieceFilter.cost(scope, path);
   }
 
   /** Lets it split a case until the values to look up are single. The conditions drop parts. */
@@ -88,26 +92,28 @@ final class Probe implements Stage {
 
   /**
    * Before a self-join: whether a row of the first table can match any row of its bucket. Testing
-   * each bucket's summary against itself costs less than looking all those rows up.
+   * each bucket's summary against itself costs less than looking all those rows up. Large buckets
+   * are first divided into {@link Turns}.
    */
   IntPredicate rowsThatMayMatch(Table first) {
     makeIndex();
     summaries = new ZoneFilter(scope, path);
     Node test = summaries.testWithin(first);
-    index.summarise(table, summaries);
-    boolean[] admitted = new boolean[index.bucketCount()];
-
-    for (int start = 0; start < admitted.length; start += Batch.CAPACITY) {
-      int count = Math.min(Batch.CAPACITY, admitted.length - start);
-      for (int i = 0; i < count; i++) {
-        buckets[i] = start + i;
-      }
-      long[] passes = summaries.admits(test, Batch.ALL_ROWS, buckets, count);
-      for (int i = 0; i < count; i++) {
-        admitted[start + i] = passes[i] != 0;
-      }
+    index.summarise(summaries);
+    boolean[] admitted = summaries.admitted(test);
+    long meetings = 0;
+    for (int bucket = 0; bucket < admitted.length; bucket++) {
+      meetings += admitted[bucket] ? (long) index.sizeOf(bucket) * (index.sizeOf(bucket) - 1) : 0;
     }
-    return row -> admitted[index.bucketOf(row)];
+    if (meetings <= (long) MEETINGS_BEFORE_SORTING * table.size() || !Turns.applyTo(first, table)) {
+      return row -> admitted[index.bucketOf(row)];
+    }
+    Turns turns = new Turns(table, index, bucket -> admitted[bucket]);
+    var ofTurns = new ZoneFilter(scope, path);
+    Node testOfTurns = ofTurns.testWithin(first);
+    ofTurns.summariseAll(turns.ofRow, turns.count());
+    boolean[] turnsAdmitted = ofTurns.admitted(testOfTurns);
+    return row -> turnsAdmitted[turns.ofRow[row]];
   }
 
   private void makeIndex() {
@@ -146,7 +152,7 @@ final class Probe implements Stage {
     if (count > 0 && isWorthSummaries(batch)) {
       count = dropBySummaries(batch, count);
     }
-    pair(batch, pairByBands(batch, count));
+    pair(batch, pairByBands(batch, dropByPieces(batch, count)));
   }
 
   private int dropAbsent(int count) {
@@ -169,7 +175,7 @@ final class Probe implements Stage {
         && pairs * ROWS_PER_PAIR > table.size()
         && (batch.size() > 1 || pairs > table.size())) {
       summaries = new ZoneFilter(scope, path);
-      index.summarise(table, summaries);
+      index.summarise(summaries);
     }
     return summaries != null;
   }
@@ -187,14 +193,32 @@ final class Probe implements Stage {
     return kept;
   }
 
+  private int dropByPieces(Batch batch, int count) {
+    if (pairing.made() > pairsBeforePieces) {
+      pairsBeforePieces = Long.MAX_VALUE;
+      pieces = PieceFilter.of(scope, path).orElse(null);
+    }
+    pieces = pieces != null && pieces.isUseful() ? pieces : null;
+    return pieces == null || count == 0 ? count : pieces.scan(batch, selected, buckets, count);
+  }
+
+  private boolean pairWithRows(Batch batch, int row, IntList rows) {
+    for (int i = 0; i < rows.size(); i++) {
+      if (pairing.add(batch, row, rows.getInt(i)) && nest.isSettled(batch, row)) {
+        break;
+      }
+    }
+    return true;
+  }
+
   /** Returns how many cases are left. Sorting pays once the rows have been met a few times each. */
   private int pairByBands(Batch batch, int count) {
     for (int i = 0; i < count; i++) {
       rowsMet += index.sizeOf(buckets[i]) - 1;
     }
-    if (!triedBands && rowsMet > (long) MEETINGS_BEFORE_BANDS * table.size()) {
+    if (!triedBands && rowsMet > (long) MEETINGS_BEFORE_SORTING * table.size()) {
       triedBands = true;
-      bands = BandScan.of(scope, nest, path, rowValues(), index, pairing).orElse(null);
+      bands = BandScan.of(scope, path, rowValues(), index, this::pairWithRows).orElse(null);
     }
     bands = bands != null && bands.isUseful() ? bands : null;
     return bands == null || count == 0 ? count : bands.scan(batch, selected, buckets, count);

@@ -38,7 +38,7 @@ final class SortedAggregate extends Node {
       ScalarInequality test,
       boolean membersAreLow,
       Scope outer,
-      MemberList members) {
+      ListedMembers members) {
     super(false);
     this.test = test;
     this.membersAreLow = membersAreLow;
@@ -85,7 +85,7 @@ final class SortedAggregate extends Node {
             Lists.filter(reduce.conditions(), it -> isInner(it, reduce)),
             reduce.body());
     try {
-      return MemberList.of(closed, key, outer)
+      return ListedMembers.of(closed, key, outer)
           .map(members -> new SortedAggregate(reduce, test, areLow, outer, members));
     } catch (ArithmeticException _) {
       return Optional.empty();

@@ -52,8 +52,8 @@ final class SortedBuckets {
     }
   }
 
-  /** Any order is sound, so it goes by the leading bits alone. */
-  private static int[] sorted(HashIndex index, long[] keys) {
+  /** The index's rows, each bucket's in the order of their keys' leading bits. */
+  static int[] sorted(HashIndex index, long[] keys) {
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
     for (long key : keys) {

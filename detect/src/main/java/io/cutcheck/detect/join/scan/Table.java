@@ -283,6 +283,15 @@ final class Table {
     return same;
   }
 
+  /** How many states its rows span, which must be of states. */
+  long states() {
+    long states = size;
+    for (int row = 0; row < size; row++) {
+      states += columns[2][row] - columns[1][row];
+    }
+    return states;
+  }
+
   /** Cuts each range at all changes of one read, which must not need another cut first. */
   void cutAtChanges(Node read) {
     Table parts = new Table(scope, names);

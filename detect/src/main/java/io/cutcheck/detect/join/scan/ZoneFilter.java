@@ -129,6 +129,34 @@ final class ZoneFilter {
     return zoneCount - count;
   }
 
+  /** Gives a new filter so many zones, and adds each of the table's rows to its own. */
+  void summariseAll(int[] zoneOfRow, int count) {
+    addZones(count);
+    int[] own = new int[Batch.CAPACITY];
+    for (int start = 0; start < table.size(); start += Batch.CAPACITY) {
+      Batch rows = table.rowsFrom(start);
+      System.arraycopy(zoneOfRow, start, own, 0, rows.size());
+      summarise(rows, own);
+    }
+  }
+
+  /** By zone, whether it passes a {@linkplain #testWithin test within} itself. */
+  boolean[] admitted(Node within) {
+    boolean[] admitted = new boolean[zoneCount];
+    int[] some = new int[Batch.CAPACITY];
+    for (int start = 0; start < zoneCount; start += Batch.CAPACITY) {
+      int count = Math.min(Batch.CAPACITY, zoneCount - start);
+      for (int i = 0; i < count; i++) {
+        some[i] = start + i;
+      }
+      long[] passes = admits(within, Batch.ALL_ROWS, some, count);
+      for (int i = 0; i < count; i++) {
+        admitted[start + i] = passes[i] != 0;
+      }
+    }
+    return admitted;
+  }
+
   /** Adds each of a batch of the table's rows to its zone. */
   void summarise(Batch rows, int[] zoneOfRow) {
     for (Summary summary : summaries.values()) {
@@ -165,7 +193,7 @@ final class ZoneFilter {
     return test.low[row] != 0;
   }
 
-  long[] admits(Node tested, int[] cases, int[] theirZones, int count) {
+  private long[] admits(Node tested, int[] cases, int[] theirZones, int count) {
     outer.context.meter.charge(Filter.STEPS_PER_BATCH + (long) cost * count);
     caseOfRow = cases;
     zones = theirZones;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The members of an aggregate that reads no outer name, at a single cut. */
-final class MemberList {
+final class ListedMembers {
   // By member, or by range of members that are alike: a value of choice, and what it adds.
   final LongArrayList keys = new LongArrayList();
   final LongArrayList amounts = new LongArrayList();
@@ -22,7 +22,7 @@ final class MemberList {
   private final Halving halving;
   private final Stage pipeline;
 
-  private MemberList(Scalar.Reduce reduce, Scalar chosen, Scope outer) {
+  private ListedMembers(Scalar.Reduce reduce, Scalar chosen, Scope outer) {
     this.reduce = reduce;
     this.scope = outer.inner(reduce.names());
     this.key = scope.compile(chosen);
@@ -42,8 +42,8 @@ final class MemberList {
    *
    * @throws ArithmeticException if an amount leaves 64 bits
    */
-  static Optional<MemberList> of(Scalar.Reduce reduce, Scalar key, Scope outer) {
-    var members = new MemberList(reduce, key, outer);
+  static Optional<ListedMembers> of(Scalar.Reduce reduce, Scalar key, Scope outer) {
+    var members = new ListedMembers(reduce, key, outer);
     Batch anyCase = new Batch();
     anyCase.setSize(1);
     try {

@@ -1,0 +1,19 @@
+package io.cutcheck.check;
+
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.JoinedValues;
+import io.cutcheck.verify.witness.CutEvaluator;
+import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The values of a predicate's parts at its witness: by a join where that suits, or else by loops.
+ */
+record WitnessValues(CutEvaluator evaluator, JoinedValues joined, int[] cut, Meter meter) {
+  long of(Expr expr, List<BoundMember> around) {
+    return (around.isEmpty() ? joined.at(cut, expr, meter) : OptionalLong.empty())
+        .orElseGet(() -> evaluator.value(expr, around));
+  }
+}

@@ -1,0 +1,49 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.verify.join.JoinChecker;
+import io.cutcheck.verify.limits.CheckerLimitReached;
+import java.util.OptionalLong;
+
+/**
+ * Works out totals over pairs of messages or events at one cut, for which the join is several times
+ * quicker than nested loops. These values steer a climb and word a reason; no verdict rests on
+ * them.
+ */
+public record JoinedValues(JoinChecker joins, ClockSkew skew) {
+  /**
+   * The cut must be consistent, and the expression read no name from outside. Nothing if it has no
+   * such total, or if the join gives up, which it does after half of the meter's steps.
+   */
+  public OptionalLong at(int[] cut, Expr expr, Meter meter) {
+    if (expr.hasTabularForm() || expr.descendants().noneMatch(JoinedValues::isTotalOfPairs)) {
+      return OptionalLong.empty();
+    }
+    try {
+      return OptionalLong.of(joins.valueAt(expr, skew, cut, meter.share(meter.remaining() / 2)));
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static boolean isTotalOfPairs(Expr expr) {
+    return expr instanceof Expr.Aggregate total
+        && total.fold() != Expr.Fold.ANY
+        && total.fold() != Expr.Fold.ALL
+        && total
+                .descendants()
+                .filter(Expr.Aggregate.class::isInstance)
+                .flatMap(it -> ((Expr.Aggregate) it).clauses().stream())
+                .filter(it -> accumulates(it.domain()))
+                .count()
+            > 1;
+  }
+
+  private static boolean accumulates(Expr.Domain domain) {
+    return domain instanceof Expr.Domain.EventStates
+        || domain instanceof Expr.Domain.MessageSet it && it.stage() != Expr.MessageStage.IN_FLIGHT;
+  }
+}
