@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.queue.Capacity;
+import io.cutcheck.cluster.queue.SearchNeeds;
 import io.cutcheck.cluster.queue.WorkCall;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
@@ -84,6 +85,8 @@ class WorkersTest {
           () ->
               !"running"
                   .equals(api.get(hard.reportPath()).json().at("/verdicts/0/status").asText()));
+      Eventually.holds(
+          "helpers", () -> api.get(hard.reportPath()).text().contains("searching on 4 nodes"));
       String holder = holder(api);
       cluster.worker(Integer.parseInt(holder.substring(holder.length() - 1))).pause();
       Eventually.holds(
@@ -182,7 +185,17 @@ class WorkersTest {
   private record WorkerCaller(URI node, Credentials credentials) {
     WorkApi.Granted call(long number) throws Exception {
       var capacity = new Capacity(Capacity.Kind.WORKER, 64, 1L << 30, false);
-      var call = new WorkCall("worker/by-hand", 1, number, number - 1, capacity, List.of(), 1, 500);
+      var call =
+          new WorkCall(
+              "worker/by-hand",
+              1,
+              number,
+              number - 1,
+              capacity,
+              List.of(),
+              SearchNeeds.NONE,
+              1,
+              500);
       byte[] answer =
           send(Role.WORKER, "POST", WorkApi.CALL, null, CatalogCodec.write(call)).body();
       return CatalogCodec.read(answer, WorkApi.Granted.class);

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.http.ClusterRoutes;
 import io.cutcheck.cluster.http.DrainRoutes;
 import io.cutcheck.cluster.http.HttpServer;
 import io.cutcheck.cluster.http.InitRoute;
+import io.cutcheck.cluster.http.LargeRunFilter;
 import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.OlderClients;
 import io.cutcheck.cluster.http.PeerGuard;
@@ -199,6 +200,7 @@ public final class Node implements AutoCloseable {
             settings.place(),
             settings.allowedHosts(),
             routes
+                .behind(new LargeRunFilter(catalog, peers, services.jobs().loader()))
                 .behind(new OlderClients())
                 .behind(new PositionFilter(catalog))
                 .behind(new ReceiptFilter(catalog, log::receipt, metrics)),

@@ -27,6 +27,7 @@ import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.WorkClass;
+import io.cutcheck.cluster.search.SearchBoard;
 import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.search.SearchSettings;
 import io.cutcheck.cluster.store.RunStore;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The parts of a node that check stored runs, and this module's entry point.
@@ -54,7 +56,7 @@ public record JobServices(
     LeaseLoop leases,
     Supplier<Optional<Capacity>> offer,
     WarmUp warmUp,
-    SearchService searches,
+    SearchBoard board,
     VerdictPublisher verdicts,
     CheckpointStore checkpoints,
     CheckWaits waits,
@@ -104,8 +106,10 @@ public record JobServices(
             () ->
                 Math.min(settings.querySpaceBytes(), 1L << 40)
                     * Math.max(1, peers.workers().size() / 3));
+    var board = new SearchBoard(peers, tasks);
+    var places = new SearchService.Places(board, help -> board.at(help.host()));
     var searches =
-        new SearchService(search, options, catalog, peers, checkpoints, scheduler, loader, tasks);
+        new SearchService(search, options, checkpoints, scheduler, loader, places, tasks);
     var executor =
         new JobExecutor(
             catalog,
@@ -146,11 +150,12 @@ public record JobServices(
             peers.self().id(),
             queue,
             dispatcher.get(),
+            searches,
             new PaceGauge(scheduler, clock)::isSlow,
             tasks),
         offer,
         warmUp,
-        searches,
+        board,
         publisher,
         checkpoints,
         new CheckWaits(catalog, peers, queue, clock),
@@ -169,6 +174,6 @@ public record JobServices(
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
-    return queue.endpoints();
+    return Stream.concat(queue.endpoints().stream(), Stream.of(board.endpoint())).toList();
   }
 }

@@ -99,6 +99,14 @@ public final class TraceLoader {
         + QuestionMemory.of(question, run.facts().processes());
   }
 
+  public boolean canLoad(RunFacts run) {
+    return neededFor(run) <= mostBytes;
+  }
+
+  private static long neededFor(RunFacts run) {
+    return Math.max(run.memoryBytes(), run.readingBytes() / OVERCOUNT);
+  }
+
   /** Whether the run fits so well that this node may work on it when it does not have to. */
   public boolean fitsWithEase(RunFacts run) {
     long checking = memoryToCheck(run.memoryBytes(), run.events(), 1);
@@ -114,11 +122,10 @@ public final class TraceLoader {
     if (!run.isValidated()) {
       throw new Unavailable(run.name() + " is not validated yet");
     }
-    long needed = Math.max(run.facts().memoryBytes(), run.facts().readingBytes() / OVERCOUNT);
-    if (needed > mostBytes) {
+    if (!canLoad(run.facts())) {
       throw new Unavailable(
           "%s needs %d MiB, and this node has %d; it takes a node with a larger heap"
-              .formatted(run.name(), needed >> 20, mostBytes >> 20));
+              .formatted(run.name(), neededFor(run.facts()) >> 20, mostBytes >> 20));
     }
     Trace trace = cache.getIfPresent(storedLogs(run).blob());
     if (trace == null) {

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
  * one can't use goes to the others. Each step takes logarithmic time.
  */
 final class FairLines {
-  static final int NEAR_THE_HEAD = 8;
 
   private static final class Line {
     final NavigableSet<Ticket> waiting = new TreeSet<>();
@@ -34,9 +33,8 @@ final class FairLines {
     return order.isEmpty() ? Optional.empty() : Optional.of(order.first().waiting.first());
   }
 
-  /** The first few jobs in this one's line. */
-  Stream<Ticket> around(Ticket job) {
-    return lines.get(job.claim().line()).waiting.stream().limit(NEAR_THE_HEAD);
+  Stream<Ticket> firstOf(String line, int most) {
+    return lines.get(line).waiting.stream().limit(most);
   }
 
   int waitingIn(String line) {

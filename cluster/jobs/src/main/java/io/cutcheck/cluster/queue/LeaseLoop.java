@@ -40,6 +40,7 @@ public final class LeaseLoop {
   private final String name;
   private final WorkQueue queue;
   private final JobHolder holder;
+  private final SearchSharing searches;
   private final BooleanSupplier starved;
   private final BackgroundTasks tasks;
   private final Clock clock;
@@ -62,11 +63,13 @@ public final class LeaseLoop {
       String name,
       WorkQueue queue,
       JobHolder holder,
+      SearchSharing searches,
       BooleanSupplier starved,
       BackgroundTasks tasks) {
     this.name = name;
     this.queue = queue;
     this.holder = holder;
+    this.searches = searches;
     this.starved = starved;
     this.tasks = tasks;
     clock = tasks.clock();
@@ -80,6 +83,7 @@ public final class LeaseLoop {
    */
   public void start(Supplier<Optional<Capacity>> offer) {
     holder.start(this::callSoon);
+    searches.start(this::callSoon);
     tasks.repeat("calling the queue", BETWEEN_CALLS, () -> callWhenDue(offer));
   }
 
@@ -140,6 +144,7 @@ public final class LeaseLoop {
                 capacity.memoryBytes(),
                 isSlow(held) || capacity.slow()),
             held,
+            searches.needs(),
             holder.usualSmallJob().toMillis(),
             everyMillis * (held.isEmpty() ? IDLE_PERIODS : 1));
     tasks.once("a call to the queue", () -> send(call));
@@ -159,6 +164,7 @@ public final class LeaseLoop {
       Grant grant = queue.exchange(call, grace.plusMillis(call.waitMillis()));
       grant.ended().forEach(job -> holder.end(job.check(), job.since()));
       grant.begin().forEach(leased -> holder.accept(leased.job(), leased.inDoubt()));
+      Optional.ofNullable(grant.help()).ifPresent(searches::help);
       everyMillis = grant.everyMillis();
       lastAnswered = Math.max(lastAnswered, call.number());
       failures.set(0);

@@ -49,6 +49,8 @@ final class LeaseQueue {
   private static final int MOST_RETURN_PAUSES = 20;
   private static final Duration LEAST_PERIOD = Duration.ofMillis(500);
   private static final Duration LONGEST_PERIOD = Duration.ofSeconds(2);
+  private static final int LEAST_REACH = 8;
+  private static final int MOST_REACH = 2048;
   private static final int MOST_REMEMBERED_RUNS = 1024;
 
   private final Map<CheckId, OpenJob> jobs = new LinkedHashMap<>();
@@ -94,6 +96,7 @@ final class LeaseQueue {
     takers.all().stream().filter(it -> it.silentAtNanos < now).toList().forEach(this::lose);
     takers.reviewNodes();
     notDue.stream().filter(job -> job.dueAtNanos <= now).toList().forEach(this::place);
+    withNews.addAll(HelperMatcher.match(takers, now));
   }
 
   boolean isHearing() {
@@ -206,6 +209,10 @@ final class LeaseQueue {
     taker.lastCall = call.number();
     taker.silentAtNanos = now + period().multipliedBy(2).plusMillis(call.waitMillis()).toNanos();
     taker.smallJobMillis = call.smallJobMillis();
+    taker.needs = call.searches();
+    if (call.searches().helping() != null) {
+      taker.restsUntilNanos = now;
+    }
     taker.ended.clear();
     takers.change(taker, () -> taker.capacity = call.capacity());
     var missing = new LinkedHashMap<>(taker.leases);
@@ -224,7 +231,7 @@ final class LeaseQueue {
       }
     }
     justHeard.add(taker);
-    if (!taker.unsent.isEmpty()) {
+    if (!taker.unsent.isEmpty() || taker.offer != null) {
       withNews.add(taker);
     }
     return true;
@@ -332,16 +339,22 @@ final class LeaseQueue {
   private OpenJob preferLocal(OpenJob first, Taker taker, FairLines waiting) {
     if (!taker.capacity.isNode()
         || first.ticket.origin() == JobOrigin.AD_HOC
-        || first.passed++ >= FairLines.NEAR_THE_HEAD) {
+        || first.ticket.replicas().isEmpty()
+        || first.passed++ >= reach()) {
       return first;
     }
     return waiting
-        .around(first.ticket)
+        .firstOf(first.ticket.claim().line(), reach())
         .filter(ticket -> ticket.replicas().contains(taker.name))
         .map(ticket -> jobs.get(ticket.check()))
         .filter(job -> suits(taker, job))
         .findFirst()
         .orElse(first);
+  }
+
+  /** A node holds three runs in as many as there are nodes, so it has a few among so many. */
+  int reach() {
+    return Math.clamp(2L * takers.all().size(), LEAST_REACH, MOST_REACH);
   }
 
   /** They go first, or the few machines that they fit would always be full of other jobs. */

@@ -19,6 +19,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Serves the queue through one term of the catalog's leader, on one thread. Each round hears the
@@ -155,7 +156,7 @@ final class QueueDesk {
               it ->
                   clock.hasElapsed(Duration.ofMillis(it.call.waitMillis()).minus(TICK), it.atNanos))
           .toList()
-          .forEach(it -> answer(parked.remove(it.call.worker()), List.of(), List.of()));
+          .forEach(it -> answer(parked.remove(it.call.worker()), List.of(), List.of(), null));
     }
     for (Runnable viewer; (viewer = viewers.poll()) != null; ) {
       viewer.run();
@@ -180,7 +181,7 @@ final class QueueDesk {
       Pending outdated =
           queue.hear(pending.call) ? parked.put(pending.call.worker(), pending) : pending;
       if (outdated != null) {
-        answer(outdated, List.of(), List.of());
+        answer(outdated, List.of(), List.of(), null);
       }
     }
   }
@@ -191,8 +192,11 @@ final class QueueDesk {
     reader.forgetStale();
     reader.lookUp(
         told.stream()
-            .flatMap(taker -> taker.unsent.stream())
-            .map(lease -> lease.ticket.check())
+            .flatMap(
+                taker ->
+                    Stream.concat(
+                        taker.unsent.stream().map(lease -> lease.ticket.check()),
+                        Stream.ofNullable(taker.offer).map(SearchNeeds.Wanted::job)))
             .filter(id -> reader.record(id).isEmpty())
             .toList());
     for (Taker taker : told) {
@@ -205,11 +209,20 @@ final class QueueDesk {
             .ifPresent(job -> begin.add(new Grant.Leased(job, lease.inDoubt)));
       }
       taker.unsent.clear();
-      answer(pending, begin, List.copyOf(taker.ended));
+      Grant.Help help =
+          taker.offer instanceof SearchNeeds.Wanted offer
+              ? reader
+                  .record(offer.job())
+                  .map(job -> new Grant.Help(job, offer.search(), offer.host()))
+                  .orElse(null)
+              : null;
+      taker.offer = null;
+      answer(pending, begin, List.copyOf(taker.ended), help);
     }
   }
 
-  private void answer(Pending pending, List<Grant.Leased> begin, List<HeldJob> ended) {
-    pending.reply.accept(new Grant(begin, ended, queue.period().toMillis()));
+  private void answer(
+      Pending pending, List<Grant.Leased> begin, List<HeldJob> ended, Grant.Help help) {
+    pending.reply.accept(new Grant(begin, ended, help, queue.period().toMillis()));
   }
 }

@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class QueueQueries {
   private static final Logger LOG = LoggerFactory.getLogger(QueueQueries.class);
 
-  /** The heads of all lines together have about so many jobs. */
-  private static final int HEADS = 512;
-
   private static final int LEAST_HEAD = 4;
   private static final int MOST_LINES = 10_000;
 
@@ -46,8 +43,12 @@ public final class QueueQueries {
   public record Head(
       JobOrigin origin, String line, long count, List<JobRecord> jobs, Key last, boolean more) {}
 
-  /** Every line, with its next jobs if the reader is short of them and {@code wanted} any. */
-  public record Heads(List<Cursor> cursors, boolean wanted) implements Query<List<Head>> {
+  /**
+   * Every line, with its next jobs if the reader is short of them.
+   *
+   * @param jobs about how many the heads of all lines are to have together. It may be zero
+   */
+  public record Heads(List<Cursor> cursors, int jobs) implements Query<List<Head>> {
     @Override
     public List<Head> read(Rows rows) {
       var known = new HashMap<Key, Cursor>();
@@ -55,7 +56,7 @@ public final class QueueQueries {
       var heads = new ArrayList<Head>();
       for (JobOrigin origin : JobOrigin.values()) {
         var counts = CheckTable.JOB_COUNTS.scan(rows, origin.ordinal()).limit(MOST_LINES).toList();
-        int size = wanted ? Math.max(LEAST_HEAD, HEADS / Math.max(1, counts.size())) : 0;
+        int size = jobs > 0 ? Math.max(LEAST_HEAD, jobs / Math.max(1, counts.size())) : 0;
         for (Table.Entry<Long> count : counts) {
           Key line = CheckTable.JOBS.key(origin.ordinal(), count.text(1));
           Cursor at = known.getOrDefault(line, new Cursor(origin, count.text(1), null, 0));

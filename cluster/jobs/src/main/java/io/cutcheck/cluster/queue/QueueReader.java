@@ -32,6 +32,7 @@ final class QueueReader {
   /** Reading goes through every line, so it rests for longer where there are many. */
   private static final Duration REST_A_LINE = Duration.ofNanos(100_000);
 
+  private static final int LEAST_HEADS = 512;
   private static final int MOST_HELD_BACK = 20_000;
   private static final int MOST_CURSORS = 40_000;
 
@@ -110,7 +111,10 @@ final class QueueReader {
           asked.add(new QueueQueries.Cursor(line.origin, line.batch, last, waiting));
         });
     List<QueueQueries.Head> heads =
-        catalog.readRecent(new QueueQueries.Heads(asked, queue.heldBack() < MOST_HELD_BACK));
+        catalog.readRecent(
+            new QueueQueries.Heads(
+                asked,
+                queue.heldBack() < MOST_HELD_BACK ? Math.max(LEAST_HEADS, 2 * queue.reach()) : 0));
     unread.clear();
     for (QueueQueries.Head head : heads) {
       var line = new LineName(head.origin(), head.line());

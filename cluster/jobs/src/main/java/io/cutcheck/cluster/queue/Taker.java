@@ -32,6 +32,13 @@ final class Taker {
   final List<HeldJob> ended = new ArrayList<>();
   private final int[] room = new int[JobOrigin.values().length];
   Capacity capacity;
+  SearchNeeds needs = SearchNeeds.NONE;
+
+  /** A search that its next answer is to offer it, or null. */
+  SearchNeeds.Wanted offer;
+
+  String lastOffered;
+  long restsUntilNanos;
   long smallJobMillis;
   long lastCall;
   long silentAtNanos;

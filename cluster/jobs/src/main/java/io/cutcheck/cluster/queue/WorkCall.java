@@ -21,10 +21,12 @@ public record WorkCall(
     long settled,
     Capacity capacity,
     List<HeldJob> held,
+    SearchNeeds searches,
     long smallJobMillis,
     long waitMillis) {
   public WorkCall {
     Objects.requireNonNull(worker);
+    Objects.requireNonNull(searches);
     Objects.requireNonNull(capacity.kind());
     for (HeldJob job : held) {
       Objects.requireNonNull(job.phase());

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's help with a search that another node coordinates. It plans the same question itself,
- * up to the point where the search would start, and then runs the coordinator's units on spare
- * cores. It ends when the coordinator falls silent, or other work here needs its memory.
+ * This machine's help with a search that another coordinates. It plans the same question itself, up
+ * to the point where the search would start, and then runs the coordinator's units on spare cores.
+ * It ends when the coordinator falls silent, or other work here needs its memory.
  */
 final class HelperSession {
   private static final Logger LOG = LoggerFactory.getLogger(HelperSession.class);
@@ -32,7 +32,7 @@ final class HelperSession {
   private static final Duration OWNER_SILENCE = Duration.ofSeconds(5);
 
   private final SearchInvitation invitation;
-  private final String key;
+
   private final SpareThreads threads;
   private final Clock clock;
   private final UnitFailpoints failpoints;
@@ -45,20 +45,20 @@ final class HelperSession {
   HelperSession(
       SearchInvitation invitation, SpareThreads threads, UnitFailpoints failpoints, Clock clock) {
     this.invitation = invitation;
-    this.key = invitation.key();
+
     this.threads = threads;
     this.clock = clock;
     this.heardAtNanos = clock.nanoTime();
     this.failpoints = failpoints;
   }
 
-  String key() {
-    return key;
+  void noteHeard() {
+    heardAtNanos = clock.nanoTime();
   }
 
-  SearchInvitation.Answer answer() {
-    heardAtNanos = clock.nanoTime();
-    return new SearchInvitation.Answer(!over, task == null || over ? 0 : threads.cores());
+  /** How many units it can run at once. Zero while it gets ready. */
+  int cores() {
+    return task == null ? 0 : threads.cores();
   }
 
   void end() {

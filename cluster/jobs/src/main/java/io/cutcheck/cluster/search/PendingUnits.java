@@ -65,10 +65,16 @@ public final class PendingUnits {
 
   /** Waits for a unit that is due. Empty once the search is over. */
   Optional<Entry> take() throws InterruptedException {
+    return take(Duration.ofNanos(Long.MAX_VALUE));
+  }
+
+  /** The same, but empty after this time too. */
+  Optional<Entry> take(Duration limit) throws InterruptedException {
     lock.lock();
     try {
+      long start = clock.nanoTime();
       Optional<Entry> due = poll();
-      while (due.isEmpty() && !closed) {
+      while (due.isEmpty() && !closed && !clock.hasElapsed(limit, start)) {
         clock.await(LOOK_AGAIN, posted::await);
         due = poll();
       }
@@ -115,9 +121,14 @@ public final class PendingUnits {
             entry.outcome = outcome;
             long took = clock.nanoTime() - entry.takenAtNanos;
             usualNanos += (took - usualNanos) / (took > usualNanos ? 4 : 32);
-            finished.signal();
+            finished.signalAll();
           }
         });
+  }
+
+  /** Nobody waits for its outcome any more. */
+  void withdraw(Entry entry) {
+    locked(() -> open.remove(entry));
   }
 
   /** The taker has failed. */

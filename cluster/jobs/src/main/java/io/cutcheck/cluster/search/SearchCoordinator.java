@@ -39,7 +39,8 @@ final class SearchCoordinator implements WorkerSession {
   private final Clock clock;
   private final SpareThreads spareThreads;
   private final PendingUnits units;
-  private final SearchHelpers helpers;
+  private final SearchHelpers.Source source;
+  private final SearchInvitation invitation;
   private final SearchCheckpoints checkpoints;
   private final AtomicBoolean saving = new AtomicBoolean();
   private final long startedAtNanos;
@@ -48,6 +49,10 @@ final class SearchCoordinator implements WorkerSession {
   private long shownAtNanos;
   private boolean submitted;
   private int threads;
+
+  /** Null until it has run for long enough. */
+  private SearchHelpers helpers;
+
   private volatile Throwable failure;
 
   SearchCoordinator(
@@ -71,9 +76,9 @@ final class SearchCoordinator implements WorkerSession {
     this.roundAtNanos = startedAtNanos;
     this.shownAtNanos = startedAtNanos;
     this.tasks = tasks;
-    SearchInvitation invitation = SearchInvitation.to(context, task.fingerprint());
+    invitation = SearchInvitation.to(context, task.fingerprint());
     this.name = "%s/%.12s".formatted(invitation.run(), invitation.key());
-    this.helpers = source.of(units, invitation);
+    this.source = source;
     this.checkpoints = new SearchCheckpoints(checkpoints, context, invitation.key());
     context.progress().accept("searching");
     context.searching().set(true);
@@ -160,7 +165,9 @@ final class SearchCoordinator implements WorkerSession {
   public void close() {
     units.close();
     spareThreads.close();
-    helpers.dismiss();
+    if (helpers != null) {
+      helpers.dismiss();
+    }
     context.searching().set(false);
   }
 
@@ -181,7 +188,7 @@ final class SearchCoordinator implements WorkerSession {
     }
     roundAtNanos = now;
     // With helpers to keep busy, the job's thread must be free to book outcomes at once.
-    for (; submitted && threads < cores - (helpers.working() > 0 ? 0 : 1); threads++) {
+    for (; submitted && threads < cores - (working() > 0 ? 0 : 1); threads++) {
       if (threads < cores - 1) {
         spareThreads.start(this::runAll);
       } else {
@@ -189,9 +196,15 @@ final class SearchCoordinator implements WorkerSession {
       }
     }
     long alone = LEAST_NANOS_ALONE + NANOS_ALONE_AN_EVENT * context.run().facts().events();
-    if (submitted && task.isWholeQuestion() && now - startedAtNanos >= alone) {
-      helpers.invite();
+    if (helpers == null && submitted && task.isWholeQuestion() && now - startedAtNanos >= alone) {
+      helpers =
+          source.of(Long.toHexString(tasks.random().nextLong()), context.job(), invitation, units);
     }
+  }
+
+  /** How many other machines are running its units. */
+  private int working() {
+    return helpers == null ? 0 : helpers.state().helpers();
   }
 
   private Void runAll() throws InterruptedException {
@@ -214,7 +227,7 @@ final class SearchCoordinator implements WorkerSession {
   }
 
   private String inWords(SearchProgress progress) {
-    int nodes = helpers.working() + 1;
+    int nodes = working() + 1;
     return String.format(
         Locale.ROOT,
         "searching on %d %s: %,d steps, %,d cuts visited, about %.1f%% of the way",

@@ -1,37 +1,16 @@
 package io.cutcheck.cluster.search;
 
-/** The other machines that run the units of one search. */
+import io.cutcheck.cluster.catalog.check.CheckId;
+
+/** The other machines that run the units of one search, as its owner sees them. */
 public interface SearchHelpers {
-  /** For a search that has only its own machine. */
-  Source NONE =
-      (_, _) ->
-          new SearchHelpers() {
-            @Override
-            public int working() {
-              return 0;
-            }
-
-            @Override
-            public void invite() {
-              // There is nobody to ask.
-            }
-
-            @Override
-            public void dismiss() {
-              // Nobody has come.
-            }
-          };
-
-  /** Finds them. */
+  /** Has a node host a search. */
   interface Source {
-    SearchHelpers of(PendingUnits units, SearchInvitation invitation);
+    SearchHelpers of(String search, CheckId job, SearchInvitation invitation, PendingUnits units);
   }
 
-  /** How many are running units now. */
-  int working();
-
-  /** Asks for more. It is called every few hundredths of a second, and must not block. */
-  void invite();
+  /** Where it is hosted, if that is known yet, and how many help. It does not block. */
+  SearchHost.Reply state();
 
   /** Frees them for other searches. Any that don't hear of it give up by themselves. */
   void dismiss();

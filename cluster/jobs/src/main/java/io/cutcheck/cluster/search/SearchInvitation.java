@@ -32,11 +32,6 @@ public record SearchInvitation(
     NameRule.require(run);
   }
 
-  /**
-   * @param cores how many units the helper can run at once; 0 while it gets ready, or declines
-   */
-  public record Answer(boolean accepted, int cores) {}
-
   static SearchInvitation to(QuestionContext context, long fingerprint) {
     Question question = context.question();
     return new SearchInvitation(

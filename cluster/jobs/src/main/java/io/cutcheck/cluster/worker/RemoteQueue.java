@@ -68,6 +68,9 @@ final class RemoteQueue implements WorkQueue {
         logs.prefetch(job.run().logs());
       }
     }
+    if (answer.grant().help() instanceof Grant.Help help) {
+      passes.add(help.job(), answer.help());
+    }
     return answer.grant();
   }
 

@@ -11,6 +11,7 @@ public final class WorkApi {
   public static final String LOGS = "/work/logs";
   public static final String REPORT = "/work/report";
   public static final String CATALOG = "/work/catalog";
+  public static final String SEARCH = "/work/search";
   public static final String CHECKPOINT = "/work/checkpoints/";
 
   /** Every call names the worker's engine, and all but the first kind show a job's pass. */
@@ -33,8 +34,9 @@ public final class WorkApi {
 
   /**
    * @param passes one for each job that the grant begins
+   * @param help for the job whose search it asks to help with, or null
    */
-  public record Granted(Grant grant, List<Pass> passes) {}
+  public record Granted(Grant grant, List<Pass> passes, Pass help) {}
 
   /**
    * @param validation or null

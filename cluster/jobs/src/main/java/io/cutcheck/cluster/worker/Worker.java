@@ -14,8 +14,8 @@ import io.cutcheck.cluster.scheduling.PaceGauge;
 import io.cutcheck.cluster.scheduling.Processor;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
-import io.cutcheck.cluster.search.SearchHelpers;
-import io.cutcheck.cluster.search.SearchStarter;
+import io.cutcheck.cluster.search.RelayedHelpers;
+import io.cutcheck.cluster.search.SearchService;
 import io.cutcheck.cluster.store.ScratchFolder;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -61,9 +61,12 @@ public final class Worker implements AutoCloseable {
         settings
             .options()
             .withSpill(DiskSpill.in(scratch.folder()).leaving(scratch.reserveBytes()));
+    var places =
+        new SearchService.Places(
+            RelayedHelpers.through(() -> new RemoteHost(nodes, passes, null), tasks),
+            help -> new RemoteHost(nodes, passes, help.host()));
     var searches =
-        new SearchStarter(
-            settings.search(), options, results, scheduler, SearchHelpers.NONE, tasks);
+        new SearchService(settings.search(), options, results, scheduler, loader, places, tasks);
     executor =
         new JobExecutor(
             catalog, results, searches::optionsFor, memory, () -> SAVE_EVERY, metrics, tasks);
@@ -82,6 +85,7 @@ public final class Worker implements AutoCloseable {
             WorkApi.NAME_PREFIX + settings.name(),
             queue,
             dispatcher,
+            searches,
             new PaceGauge(scheduler, clock)::isSlow,
             tasks);
     var capacity = Optional.of(new Capacity(Capacity.Kind.WORKER, settings.cores(), memory, false));
@@ -90,7 +94,7 @@ public final class Worker implements AutoCloseable {
         "letting go of ended jobs",
         SWEEP_EVERY,
         () -> {
-          passes.retain(dispatcher::holds);
+          passes.retain(job -> dispatcher.holds(job) || searches.helpsWith(job));
           logs.sweep();
         });
   }

@@ -37,19 +37,19 @@ class LeaseQueueTest {
     var job = new Ticket(new CheckId(1, "run", "suite@v1"), claim, 1, 1, 1, List.of());
     var capacity = new Capacity(Capacity.Kind.WORKER, 1, 1, false);
     queue.add(job);
-    queue.hear(new WorkCall("w", 1, 1, 0, capacity, List.of(), 0, 0));
+    queue.hear(new WorkCall("w", 1, 1, 0, capacity, List.of(), SearchNeeds.NONE, 0, 0));
     queue.assign();
     Lease lease = queue.leaseOf(job.check()).orElseThrow();
     lease.sentFor = 1;
 
-    queue.hear(new WorkCall("w", 1, 2, 0, capacity, List.of(), 0, 0));
+    queue.hear(new WorkCall("w", 1, 2, 0, capacity, List.of(), SearchNeeds.NONE, 0, 0));
     assertThat(queue.leaseOf(job.check())).as("while the answer may be on its way").contains(lease);
-    queue.hear(new WorkCall("w", 1, 3, 2, capacity, List.of(), 0, 0));
+    queue.hear(new WorkCall("w", 1, 3, 2, capacity, List.of(), SearchNeeds.NONE, 0, 0));
     assertThat(queue.unsure()).containsExactly(job.check());
 
     queue.remove(job.check());
     var held = new HeldJob(job.check(), 1, HeldJob.Phase.RUNNING, null);
-    queue.hear(new WorkCall("w", 1, 4, 3, capacity, List.of(held), 0, 0));
+    queue.hear(new WorkCall("w", 1, 4, 3, capacity, List.of(held), SearchNeeds.NONE, 0, 0));
     assertThat(queue.takeNews().getFirst().ended).containsExactly(held);
   }
 

@@ -17,7 +17,7 @@ import java.util.concurrent.Semaphore;
  * A machine of one core, on which a job only takes time. Small jobs go first in every other slice,
  * as they do in the real scheduler.
  */
-final class ModelWorker implements JobHolder {
+final class ModelWorker implements JobHolder, SearchSharing {
   private static final Duration SLICE = Duration.ofMillis(50);
   private static final Duration STUCK_AFTER = Duration.ofSeconds(1);
 
@@ -53,8 +53,20 @@ final class ModelWorker implements JobHolder {
 
   @Override
   public void start(Runnable wantsMore) {
-    listener = wantsMore;
-    tasks.repeat("working", Duration.ZERO, this::slice);
+    if (listener == null) {
+      listener = wantsMore;
+      tasks.repeat("working", Duration.ZERO, this::slice);
+    }
+  }
+
+  @Override
+  public SearchNeeds needs() {
+    return SearchNeeds.NONE;
+  }
+
+  @Override
+  public void help(Grant.Help offer) {
+    throw new AssertionError("nobody has asked for help");
   }
 
   @Override

@@ -83,7 +83,12 @@ final class SimulatedFarm {
     var turn = new AtomicInteger(workers.size());
     workers.put(id, worker);
     new LeaseLoop(
-            id, (call, limit) -> exchange(turn, call, limit), worker, worker::isSlow, node.tasks())
+            id,
+            (call, limit) -> exchange(turn, call, limit),
+            worker,
+            worker,
+            worker::isSlow,
+            node.tasks())
         .start(() -> Optional.of(new Capacity(Capacity.Kind.WORKER, 1, memoryBytes, false)));
   }
 

@@ -36,7 +36,7 @@ public record WorkRoutes(
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);
     new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);
-    new SearchRoutes(jobs.searches()).addTo(routes);
+
     GateRoutes.addTo(routes, catalog, jobs.suites(), clock, self);
   }
 }

@@ -20,6 +20,7 @@ import io.cutcheck.cluster.queue.Capacity;
 import io.cutcheck.cluster.queue.Grant;
 import io.cutcheck.cluster.queue.WorkCall;
 import io.cutcheck.cluster.search.Checksummed;
+import io.cutcheck.cluster.search.SearchHost;
 import io.cutcheck.cluster.security.Credentials;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.store.Pack;
@@ -78,6 +79,7 @@ public final class WorkerRoutes {
     add(routes, "GET", WorkApi.REPORT, forJob(this::storedReport));
     add(routes, "POST", WorkApi.REPORT, forJob(this::publish));
     add(routes, "POST", WorkApi.CATALOG, forJob(this::ask));
+    add(routes, "POST", WorkApi.SEARCH, forJob(this::search));
     add(routes, "GET", WorkApi.CHECKPOINT + "{key}", forJob(this::loadCheckpoint));
     add(routes, "POST", WorkApi.CHECKPOINT + "{key}", forJob(this::saveCheckpoint));
   }
@@ -125,7 +127,12 @@ public final class WorkerRoutes {
     }
     Grant grant = jobs.queue().exchange(asked, GRACE.plusMillis(asked.waitMillis()));
     List<WorkApi.Pass> passes = grant.begin().stream().map(it -> passFor(it.job())).toList();
-    call.reply(200, "application/json", CatalogCodec.write(new WorkApi.Granted(grant, passes)));
+    call.reply(
+        200,
+        "application/json",
+        CatalogCodec.write(
+            new WorkApi.Granted(
+                grant, passes, grant.help() == null ? null : passFor(grant.help().job()))));
   }
 
   private WorkApi.Pass passFor(JobRecord job) {
@@ -197,6 +204,18 @@ public final class WorkerRoutes {
           default -> throw new HttpProblem(403, "a worker may ask only about its own job");
         };
     call.reply(200, "application/json", CatalogCodec.write(Answer.of(answer)));
+  }
+
+  private void search(HttpCall call, PassSigner.Scope scope)
+      throws IOException, InterruptedException {
+    SearchHost.Message message =
+        CatalogCodec.MAPPER.readValue(
+            call.bytes(2 * Checksummed.MOST_BYTES), SearchHost.Message.class);
+    if (!scope.job().equals(message.job()) || message.kind() == null || message.search() == null) {
+      throw new IllegalArgumentException("it names no search of " + scope.job());
+    }
+    SearchHost host = jobs.board().at(call.parameter("host").orElse(peers.self().id()));
+    call.reply(200, "application/json", CatalogCodec.write(host.send(message)));
   }
 
   private void loadCheckpoint(HttpCall call, PassSigner.Scope scope) throws IOException {

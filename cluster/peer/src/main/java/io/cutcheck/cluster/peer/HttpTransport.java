@@ -93,6 +93,7 @@ public final class HttpTransport implements Transport {
     if (status >= 300) {
       try (InputStream in = connection.getErrorStream()) {
         throw new ErrorReply(
+            status,
             in == null ? "HTTP " + status : HttpJson.MAPPER.readTree(in).path("detail").asText());
       }
     }

@@ -13,8 +13,19 @@ public interface Transport {
 
   /** The peer is alive, and answered with an error. */
   final class ErrorReply extends IOException {
+    private final int status;
+
     public ErrorReply(String message) {
+      this(503, message);
+    }
+
+    public ErrorReply(int status, String message) {
       super(message);
+      this.status = status;
+    }
+
+    public int status() {
+      return status;
     }
   }
 
