@@ -14,12 +14,14 @@ The node that is asked computes proofs and diagrams, and `TraceLoader` refuses a
 
 ## Fix
 
-Open. None was tried, for lack of time. To try: pass the call on to a node that is large enough.
+`LargeRunFilter` passes such a read on to a node whose announced memory is enough, and streams its answer back. Workers can't take it: they have no port, and a client is waiting.
+A `POST` of a query with `proofs=true` is a write, and is not passed on; the `GET` of that query is.
 
 ## Test
 
-`open-bugs/small-node-refuses-a-large-runs-proofs`, which is expected to fail.
+`SmallNodeTest`.
 
 ## Cost
 
-None.
+One more read of the catalog for each such call.
+

@@ -5,7 +5,6 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.upload.UploadReceipt.Kind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

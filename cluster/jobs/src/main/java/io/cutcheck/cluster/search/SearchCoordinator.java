@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.search;
 
-import io.cutcheck.cluster.catalog.check.Checkpoints.Checkpoint;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.search.SearchHost;
-import io.cutcheck.cluster.upload.UploadReceipt.Kind;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
