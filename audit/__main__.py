@@ -33,7 +33,7 @@ from api import Api, Transport
 from history import History
 
 CUTCHECK = Path(__file__).resolve().parent.parent / "cutcheck"
-EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *decks.ARCHIVE, *ceph.DECKS["all"], *ceph.RECOVERY, "many_files_and_loss", "singles_and_power_loss"})
+EVERY_KIND = sorted({*decks.DECKS["all"], *decks.BURSTS, *decks.ARCHIVE, *decks.OF_WORKERS, *ceph.DECKS["all"], *ceph.RECOVERY, "many_files_and_loss", "singles_and_power_loss"})
 
 
 def _history(folder):
@@ -46,6 +46,8 @@ def _api(folder, transport, log):
 
 def run(options):
     """Everything, on test hosts that it makes on this machine. Needs root."""
+    if options.ceph and options.workers:
+        sys.exit("With --ceph there are no workers.")
     if options.ceph and options.deck not in ceph.DECKS:
         sys.exit("With --ceph, the decks are: " + ", ".join(ceph.DECKS))
     lab.enter_namespaces()
@@ -55,6 +57,9 @@ def run(options):
     corpus.prepare(options.cutcheck, folder / "corpus", options.seed, options.short)
     log = record.Record(folder / "record.jsonl")
     kinds = options.kinds or (ceph.DECKS[options.deck] if options.ceph else decks.SHORT if options.short else decks.DECKS[options.deck])
+    workers = options.workers or (3 if set(kinds) & set(decks.OF_WORKERS) else 0)
+    if options.workers and not options.kinds and options.deck != "workers":
+        kinds = kinds + decks.OF_WORKERS
     recovery = decks.SHORT_RECOVERY if options.short else ceph.RECOVERY if options.ceph else decks.RECOVERY
     # The short form has two halves, so that CI can run them side by side.
     first_half, second_half = not (options.short and options.recovery), options.recovery or not options.short
@@ -79,6 +84,7 @@ def run(options):
 
         with contextlib.suppress(lab.Stuck):
             hosts.found()
+            hosts.add_workers(workers)
             if options.teams:
                 hook.start()
                 load.further = team.workloads()
@@ -114,7 +120,7 @@ def run(options):
     if logging and protocol.check(options.cutcheck, folder / "protocol"):
         kept = False
     if kept:
-        for machine in hosts.machines:
+        for machine in hosts.machines + hosts.workers:
             machine.scrap()
         if not options.dir:
             shutil.rmtree(folder)
@@ -215,6 +221,7 @@ OPTIONS = {
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--no-attacks": dict(action="store_true", help="leave out the attacks and the endless work, which are the same for every deck"),
     "--nodes": dict(type=int, help="default: 5"),
+    "--workers": dict(type=int, default=0, help="so many beside the nodes, whose faults join the deck"),
     "--keepers": dict(type=int, choices=(3, 5), default=3),
     "--zones": dict(type=int, default=0, help="three or more"),
     "--expiry": dict(action="store_true", help="at the end, shorten the retention and see every run out"),
@@ -230,7 +237,7 @@ OPTIONS = {
 }
 
 COMMANDS = {
-    run: "--seed --short --faults --kinds --deck --teams --recovery --no-attacks --ceph --nodes --keepers --zones --expiry --pace --patience --dir --cutcheck",
+    run: "--seed --short --faults --kinds --deck --teams --recovery --no-attacks --ceph --nodes --workers --keepers --zones --expiry --pace --patience --dir --cutcheck",
     planted: "--port --cutcheck",
     prepare: "--dir --seed --cutcheck",
     load: "--dir --server --credentials --seed --seconds --pace --cutcheck",

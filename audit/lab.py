@@ -44,6 +44,7 @@ class Lab:
         self.transport = Transport(self.credentials, source_address=OPERATORS_ADDRESS)
         self._numbers = itertools.count(size)
         self.machines = [Machine(self, number, number < keepers, zones and f"z{number % zones}") for number in range(size)]
+        self.workers = []
         self.urls = [machine.url for machine in self.machines]
         self.flags, self.strict = list(flags), False
         self._closed = threading.Event()
@@ -59,8 +60,17 @@ class Lab:
     def __exit__(self, *failure):
         self._closed.set()
         self._supervisor.join()
-        for machine in self.machines:
+        for machine in self.machines + self.workers:
             machine.stop()
+
+    def add_workers(self, count):
+        for _ in range(count):
+            worker = Machine(self, self.next_number(), False, None)
+            worker.command = lambda worker: [
+                self.cutcheck, "worker", "--name", worker.name, "--server", ",".join(self.urls), "--scratch", worker.data, "--cores", "1",
+                "--checkpoint-every", "1s", "--cacert", self.credentials / "ca.pem", "--token-file", self.credentials / "worker.token"]
+            worker.start()
+            self.workers.append(worker)
 
     def command(self, machine):
         keepers = ",".join(f"{server.address}:{ZOOKEEPER_PORT}" for server in self.zookeeper_servers())
@@ -70,7 +80,7 @@ class Lab:
 
     def _supervise(self):
         while not self._closed.wait(1):
-            for machine in list(self.machines):
+            for machine in self.machines + self.workers:
                 if (code := machine.revive()) is not None:
                     self.record.write(op="exit", end=now(), machine=machine.name, code=code)
 

@@ -34,6 +34,7 @@ class Machine:
         self.home = lab.folder / self.name
         self.disk, self.data, self.log = self.home / "disk", self.home / "disk/data", self.home / "node.log"
         self.flags, self.environment, self.process = [], {}, None
+        self.command = lambda machine: lab.command(machine)
         self._wanted, self._lock, self._hashes = False, threading.RLock(), {}
         self._reboots = itertools.cycle([True, False])
         self._knobs = dict(clock_seconds=0, sync_millis=0, sync_fails=0)
@@ -63,7 +64,7 @@ class Machine:
     def start(self):
         with self._lock, open(self.log, "ab") as log:
             self._wanted = True
-            self.process = self.spawn([*self.lab.command(self), *self.flags], log)
+            self.process = self.spawn([*self.command(self), *self.flags], log)
             self.environment = {}
 
     def spawn(self, command, log):

@@ -85,8 +85,11 @@ class StorageFaults(Faults):
         """No sync returns on the node that has an endless job, and its process lives on. It must give up its place and all its jobs."""
         api, run, sample = self.operator, f"hung-{self.count}", self.clients.corpus.pick(self.rng, "endless")
         self._persist(lambda url: api.upload(url, run, sample, *self.clients.corpus.samples[sample]["suites"]))
-        owners = self._owners(run, self.lab.machines)
-        machine = next(machine for machine in self.lab.machines if machine.name in owners)
+        deadline = now() + 60
+        while not (owners := self._owners(run, self.lab.machines)) and now() < deadline:
+            time.sleep(0.2)
+        # If a worker has the job, the node's own are those of the clients.
+        machine = next((machine for machine in self.lab.machines if machine.name in owners), self.lab.machines[0])
         others = self.lab.others(machine)
         machine.set_shim(sync_millis=DAY * 1000)
         try:
@@ -102,9 +105,9 @@ class StorageFaults(Faults):
             self._persist(lambda url: api.delete(url, run))
 
     def _owners(self, run, asked):
-        """The nodes that have the run's unfinished checks."""
+        """The nodes and workers that have the run's unfinished checks."""
         checks = self._persist(lambda url: self.operator.describe(url, run), machines=asked)["reply"]["checks"]
-        return [check["owner"] for check in checks if "owner" in check]
+        return [check["owner"] for check in checks if check.get("owner")]
 
     def all_disks_full(self, _):
         """No node can pass an upload on, so each must refuse it and say why."""

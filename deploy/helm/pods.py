@@ -1,5 +1,6 @@
 """Stands in for a kubelet: runs a rendered StatefulSet's pods as processes, each with its own network, mounts and user."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -9,7 +10,7 @@ import ssl
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -52,6 +53,7 @@ class Pods:
         self.container = self.spec["containers"][0]
         self.names = [f"{stateful_set['metadata']['name']}-{index}" for index in range(stateful_set["spec"]["replicas"])]
         self.domain = f"{stateful_set['spec']['serviceName']}.{stateful_set['metadata']['namespace']}.svc"
+        self.workers = objects.get("Deployment")
         self.lives = itertools.count(2)
         self.addresses: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -77,15 +79,35 @@ class Pods:
         drop = ["setpriv", f"--reuid={user['runAsUser']}", f"--regid={user['runAsGroup']}", "--clear-groups", "--no-new-privs"]
         return " && ".join([*mounts, "mount -t tmpfs -o ro none /tmp", "cd /", "exec " + shlex.join([*drop, str(self.launcher), *arguments])])
 
-    def run_job(self) -> None:
-        """It sees only its own files of the credentials."""
-        container = self.job["containers"][0]
-        mount = container["volumeMounts"][0]["mountPath"]
+    def own_secrets(self, spec: dict[str, Any]) -> list[str]:
+        """Such a pod sees only its own files of the credentials."""
+        mount = spec["containers"][0]["volumeMounts"][-1]["mountPath"]
         files = [shlex.join(["cp", "-p", str(self.folder / "credentials" / item["key"]), f"{mount}/{item['path']}"])
-                 for item in self.job["volumes"][0]["secret"]["items"]]
-        script = self.script(self.job, [f"mount -t tmpfs secret {mount}", *files], container["args"])
+                 for item in spec["volumes"][0]["secret"]["items"]]
+        return [f"mount -t tmpfs secret {mount}", *files]
+
+    def run_job(self) -> None:
+        container = self.job["containers"][0]
+        script = self.script(self.job, self.own_secrets(self.job), container["args"])
         variables = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {it["name"]: it["value"] for it in container["env"]}
         subprocess.run(["unshare", "--mount", "sh", "-c", script], env=variables | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}, check=True)
+
+    @contextlib.contextmanager
+    def worker(self, log: Path) -> Iterator[None]:
+        """Runs one pod of the workers. The first node stands in for the Service."""
+        assert self.workers
+        spec = self.workers["spec"]["template"]["spec"]
+        container = spec["containers"][0]
+        server = f"--server={self.url(self.names[0])}"
+        arguments = [server if word.startswith("--server=") else word.replace("$(POD_NAME)", "worker-0") for word in container["args"]]
+        mounts = [f"mount -t tmpfs scratch {container['volumeMounts'][0]['mountPath']}", *self.own_secrets(spec)]
+        variables = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}
+        command = ["unshare", "--mount", "sh", "-c", self.script(spec, mounts, arguments)]
+        with log.open("wb") as out, subprocess.Popen(command, env=variables, stdout=out, stderr=out) as process:
+            try:
+                yield
+            finally:
+                process.kill()
 
     def variables(self, name: str) -> dict[str, str]:
         found = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}

@@ -97,6 +97,13 @@ def test_every_value_is_valid(accepted):
     assert objects["StatefulSet"]["spec"]["podManagementPolicy"] == "Parallel"
 
 
+def test_workers_scale_by_the_backlog_and_are_no_nodes(accepted):
+    objects = accepted("workers.maxReplicas=300,workers.cores=2,workers.extraArgs={--no-certify},workers.tolerations[0].operator=Exists")
+    assert objects["HorizontalPodAutoscaler"]["spec"]["metrics"][0]["external"]["target"]["averageValue"] == "20"
+    labels = objects["Deployment"]["spec"]["template"]["metadata"]["labels"]
+    assert not objects["Service"]["spec"]["selector"].items() <= labels.items()
+
+
 def test_only_the_first_install_founds_a_cluster():
     assert "kind: Job" in render("credentialsSecret=credentials")
     assert "kind: Job" not in render("credentialsSecret=credentials", "--is-upgrade")
@@ -138,13 +145,20 @@ def test_volumes_outlast_a_rollout_with_one_pod_down_and_a_stop_of_all(cluster):
 
 
 def test_a_bucket_outlasts_a_lost_volume(cluster, bucket):
-    pods = cluster(BUCKET + ",replicas=4,keepers=3")
+    pods = cluster(BUCKET + ",replicas=4,keepers=3,workers.replicas=1")
     for name in pods.names:
         pods.start(name)
     pods.run_job()
     pods.await_ready()
     assert_decides(pods, "before", pods.folder / "run")
     assert any(path.is_file() for path in (bucket / "prod").rglob("*"))
+
+    log = pods.folder / "worker.log"
+    with pods.worker(log):
+        eventually("the worker's first call", lambda: "taking jobs" in log.read_text())
+        shutil.copytree(pods.folder / "run", pods.folder / "other")
+        assert_decides(pods, "by-worker", pods.folder / "other")
+        eventually("the worker's check", lambda: "checked other" in log.read_text())
 
     pods.kill(pods.names[0])
     shutil.rmtree(pods.folder / pods.names[0])

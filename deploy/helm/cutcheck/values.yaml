@@ -46,3 +46,18 @@ service:
 
 nodeSelector: {}
 tolerations: []
+
+# Pods that only check runs. They keep nothing, and suit machines that come and go.
+workers:
+  replicas: 0
+  # Above 0, they scale from `replicas`, or 1, up to this many by the backlog.
+  maxReplicas: 0
+  # The external metric that has the sum of the nodes' cutcheck_backlog_jobs, and how much of it one core should have.
+  metric: cutcheck_backlog_jobs
+  jobsACore: 10
+  cores: 1
+  memory: 4Gi
+  # More flags for `cutcheck worker`.
+  extraArgs: []
+  nodeSelector: {}
+  tolerations: []

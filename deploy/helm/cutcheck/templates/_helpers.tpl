@@ -13,3 +13,9 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ if $index }},{{ end }}{{ $.Release.Name }}-{{ $index }}.{{ include "cutcheck.domain" $ }}
 {{- end }}
 {{- end }}
+
+{{/* No Service, policy or rule of the nodes may select a worker. */}}
+{{- define "cutcheck.workerSelector" -}}
+app.kubernetes.io/name: cutcheck-worker
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}

@@ -26,6 +26,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.Origin.Target;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
