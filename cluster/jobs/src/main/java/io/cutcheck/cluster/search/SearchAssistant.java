@@ -169,7 +169,7 @@ final class SearchAssistant {
       }
     }
 
-    private void fetchAll() throws IOException, InterruptedException {
+    private void fetchAll() throws InterruptedException {
       try {
         SearchHost.Reply next = send(SearchHost.Kind.NEXT, 0, null);
         while (!session.isOver()) {
@@ -178,6 +178,10 @@ final class SearchAssistant {
                   ? null
                   : Checksummed.wrap(session.run(Checksummed.unwrap(next.bytes())));
           next = send(SearchHost.Kind.NEXT, next.unit(), outcome);
+        }
+      } catch (IOException e) {
+        if (!session.isOver()) {
+          LOG.info("help with a search of {} ends: {}", offer.job().run().name(), e.getMessage());
         }
       } finally {
         session.end();
