@@ -190,15 +190,7 @@ final class QueueDesk {
   private void tellNews() throws Unavailable {
     List<Taker> told = queue.takeNews().stream().filter(it -> parked.containsKey(it.name)).toList();
     reader.forgetStale();
-    reader.lookUp(
-        told.stream()
-            .flatMap(
-                taker ->
-                    Stream.concat(
-                        taker.unsent.stream().map(lease -> lease.ticket.check()),
-                        Stream.ofNullable(taker.offer).map(SearchNeeds.Wanted::job)))
-            .filter(id -> reader.record(id).isEmpty())
-            .toList());
+    reader.lookUp(told.stream().flatMap(this::toReadAgain).toList());
     for (Taker taker : told) {
       Pending pending = parked.remove(taker.name);
       var begin = new ArrayList<Grant.Leased>();
@@ -219,6 +211,15 @@ final class QueueDesk {
       taker.offer = null;
       answer(pending, begin, List.copyOf(taker.ended), help);
     }
+  }
+
+  /** A search's job may have validated its run since it was read. */
+  private Stream<CheckId> toReadAgain(Taker taker) {
+    return Stream.concat(
+        taker.unsent.stream()
+            .map(lease -> lease.ticket.check())
+            .filter(id -> reader.record(id).isEmpty()),
+        Stream.ofNullable(taker.offer).map(SearchNeeds.Wanted::job));
   }
 
   private void answer(

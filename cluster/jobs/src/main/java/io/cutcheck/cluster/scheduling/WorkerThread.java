@@ -52,6 +52,16 @@ public final class WorkerThread {
     }
   }
 
+  /** The same for spare work that has a machine to itself, and that another machine waits for. */
+  public static <T> T callAsHelper(Permit permit, BooleanSupplier abandoned, Callable<T> work)
+      throws IOException, InterruptedException {
+    try {
+      return run(permit, NICENESS, abandoned, work);
+    } finally {
+      permit.releaseCore();
+    }
+  }
+
   /** Runs work on the core of another worker, which mostly waits and must wake at once. */
   public static <T> T callOnBehalfOf(Permit permit, Callable<T> work)
       throws IOException, InterruptedException {

@@ -83,6 +83,9 @@ final class SearchAssistant {
 
   private void join(Grant.Help offer, SearchHost host) throws IOException, InterruptedException {
     RunRow run = offer.job().run();
+    if (!run.isValidated()) {
+      return; // It is offered again.
+    }
     SearchInvitation invitation =
         host.send(SearchHost.Message.of(SearchHost.Kind.JOIN, offer.search(), offer.job().id()))
             .invitation();
@@ -90,7 +93,7 @@ final class SearchAssistant {
         || !invitation.engine().equals(Report.ENGINE)
         || run.isLost()
         || !run.logs().blob().equals(invitation.trace())
-        || run.isValidated() && !loader.fitsWithEase(run.facts())) {
+        || !loader.fitsWithEase(run.facts())) {
       decline(offer);
       return;
     }
@@ -103,7 +106,7 @@ final class SearchAssistant {
     try (Permit permit = scheduler.request(WorkClass.SPARE, TraceLoader.memoryToCheck(run), 0)) {
       if (permit.awaitAdmission(Duration.ZERO)) {
         tasks.once("fetching a search's units", () -> new UnitFetcher(offer, host, session).run());
-        WorkerThread.call(permit, session::isOver, () -> work(offer, session));
+        WorkerThread.callAsHelper(permit, session::isOver, () -> work(offer, session));
       }
     } catch (CancellationException e) {
       LOG.debug("help with a search of {} has ended early", run.name());
