@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.UploadOrigin;
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -88,10 +89,15 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
       throws IOException, InterruptedException {
 
     var results = new HashMap<String, NamedResult>();
-    List<RunSource> left =
-        folders.entrySet().stream()
-            .map(it -> RunSource.of(it.getKey(), it.getValue()).ignoring(options.ignored()))
-            .toList();
+    List<RunSource> left = new ArrayList<>();
+    try {
+      for (var folder : folders.entrySet()) {
+        RunSource run = RunSource.of(folder.getKey(), folder.getValue());
+        left.add(Conversions.forUpload(run.ignoring(options.ignored()), 1));
+      }
+    } catch (IOException unreadable) {
+      return results;
+    }
     for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
       var origins = new ArrayList<UploadOrigin>();

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.client;
 
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -21,7 +22,8 @@ import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
 /**
- * A run as one file, ready to send: a tar, compressed if its logs are plain.
+ * A run as one file, ready to send: a tar, compressed if its logs are plain. A folder's plain JSON
+ * is converted to column logs, which a node reads several times as fast.
  *
  * @param checksum the CRC-32C of a temporary one, taken as it was written
  */
@@ -45,11 +47,19 @@ record PackedRun(Path file, boolean temporary, long checksum) implements Closeab
     try {
       return compressed(
           Files.isDirectory(folderOrTar) || !ignored.isEmpty()
-              ? write(out -> Traces.writeTar(RunSource.of(folderOrTar).ignoring(ignored), out))
+              ? write(out -> Traces.writeTar(converted(folderOrTar, ignored), out))
               : new PackedRun(folderOrTar, false, 0));
     } finally {
       PACKING.release();
     }
+  }
+
+  /** A tar stays as it is, since a cluster gives that back byte for byte. */
+  private static RunSource converted(Path folderOrTar, IgnoredFiles ignored) throws IOException {
+    RunSource run = RunSource.of(folderOrTar).ignoring(ignored);
+    return Files.isDirectory(folderOrTar)
+        ? Conversions.forUpload(run, 1 + PACKING.availablePermits())
+        : run;
   }
 
   private static PackedRun compressed(PackedRun tar) throws IOException, RejectedRun {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
@@ -28,7 +29,9 @@ class PackedRunTest {
     try (PackedRun packed = PackedRun.of(folder, IgnoredFiles.NONE)) {
       sent = packed.file();
       assertThat(Files.size(sent)).isLessThan(Files.size(log) / 10);
-      assertThat(digest(sent)).isEqualTo(digest(folder));
+      assertThat(
+              Conversions.haveSameEvents(RunSource.of(sent), RunSource.of(folder), Limits.DEFAULT))
+          .isTrue();
     }
     assertThat(sent).doesNotExist();
   }

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -36,6 +37,16 @@ public record LogComparer(Scheduler scheduler, TraceLoader loader, LargerNodes n
         run.facts().tar().bytes(),
         null,
         _ -> loader.read(run, old -> Traces.digest(old, TraceLoader.ADMITTED)));
+  }
+
+  /** For column logs, whose digest tells nothing of the same events in another encoding. */
+  boolean hasEventsOf(RunSource logs, RunRow stored)
+      throws RejectedRun, IOException, InterruptedException {
+    Limits limits = RunValidator.limits(nodes.own());
+    return stream(
+        stored.facts().tar().bytes(),
+        logs,
+        source -> loader.read(stored, old -> Conversions.haveSameEvents(source, old, limits)));
   }
 
   /**
