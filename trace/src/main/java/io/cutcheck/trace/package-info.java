@@ -11,9 +11,14 @@
  *   <li>Lines: {@code LineParser} knows the grammar, and teaches {@code ShapeLearner} the spellings
  *       that it meets; {@code FastLineParser} reads those fast. Both fill the group's {@code
  *       PartialTrace}.
+ *   <li>Or blocks, for a column log: {@code BlockInput} cuts them, {@code BlockDecoder} knows their
+ *       grammar, and {@code ColumnLogReader} adds whole columns to the same {@code PartialTrace}.
  *   <li>Links: {@code MessageLinker} matches receipts with sends.
  *   <li>Order: {@code TopologicalSort} sorts the events, or finds a cycle.
  *   <li>Columns: {@code TraceAssembler} merges the groups' variables, fields and maps.
  * </ol>
+ *
+ * <p>{@link io.cutcheck.trace.ToColumns} and {@link io.cutcheck.trace.ToJson} turn one encoding
+ * into the other, with the same parsers and decoder.
  */
 package io.cutcheck.trace;
