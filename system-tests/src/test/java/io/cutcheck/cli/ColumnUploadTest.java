@@ -118,7 +118,7 @@ class ColumnUploadTest {
     Path first = run("json-first");
     Path second = run("columns-first");
     byte[] other = tarOf(run("other", "{\"label\":\"late\"}"));
-    api.put("/v1/runs/json-first", tarOf(first)).is(201);
+    api.put("/v1/runs/json-first?batch=same", tarOf(first)).is(201);
 
     assertThat(reportOf(submit(first, "same")).path("run").asText()).isEqualTo("json-first");
     assertThat(reportOf(submit(second, "same")).path("run").asText()).isEqualTo("columns-first");

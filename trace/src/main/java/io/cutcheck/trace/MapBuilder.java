@@ -70,8 +70,7 @@ final class MapBuilder {
       if (key >= 0 && contents[2 * key] == part.keys.replay) {
         contents[2 * key] = 0;
         part.memory.spend(MemoryAccount.MAP_CHANGE);
-        values.add(state, 0);
-        addKey(~key);
+        record(state, ~key, 0);
       }
     }
   }
@@ -88,26 +87,16 @@ final class MapBuilder {
   private int flush() {
     replay();
     int count = end;
-    for (int from = 0; from < count; from += 2 * EntryStretch.MOST) {
-      record(from, Math.min((count - from) / 2, EntryStretch.MOST));
+    for (int at = 0; at < count; at += 2) {
+      record((int) (writes[at] >>> 32), (int) writes[at], writes[at + 1]);
     }
     end = 0;
     replayed = 0;
     return count;
   }
 
-  /** So many of the writes, from this word on. */
-  private void record(int from, int count) {
-    BlockColumn changes = part.changesFor(count);
-    for (int i = 0; i < count; i++) {
-      changes.owners[i] = (int) (writes[from + 2 * i] >>> 32);
-      changes.values[i] = writes[from + 2 * i + 1];
-      addKey((int) writes[from + 2 * i]);
-    }
-    values.addAll(changes.owners, 0, changes.values, count);
-  }
-
-  private void addKey(int key) {
+  private void record(int state, int key, long value) {
+    values.add(state, value);
     keys.reserve(Long.BYTES);
     ByteWords.putWord(keys.bytes, keys.end, key);
     keys.end += Integer.BYTES;

@@ -23,7 +23,7 @@ final class MemoryAccount {
   private final AtomicLong pool;
   private final long limit;
   private long left;
-  private long spent;
+  private long drawn;
 
   MemoryAccount(AtomicLong pool, long limit) {
     this.pool = pool;
@@ -32,7 +32,7 @@ final class MemoryAccount {
 
   void spend(long bytes) {
     left -= bytes;
-    spent += bytes;
+
     if (left < 0) {
       draw();
     }
@@ -41,17 +41,19 @@ final class MemoryAccount {
   /** Requires room for a buffer that is not kept. */
   void borrow(long bytes) {
     spend(bytes);
-    spent -= bytes;
+    drawn -= bytes;
     pool.addAndGet(bytes);
   }
 
   long spent() {
-    return spent;
+    return drawn - left;
   }
 
   private void draw() {
     long wanted = DRAWN_AT_ONCE - left;
-    left += Math.clamp(pool.getAndAdd(-wanted), 0, wanted);
+    long granted = Math.clamp(pool.getAndAdd(-wanted), 0, wanted);
+    left += granted;
+    drawn += granted;
     if (left < 0) {
       throw BadLogException.tooLarge(
           "too many messages, values or names", "on a run's bytes of memory", limit);

@@ -51,7 +51,6 @@ final class PartialTrace implements LineSink {
     }
   }
 
-  private final BlockColumn changes = new BlockColumn();
   private final int eventLimit;
   private int process = -1;
   private int eventCount;
@@ -157,14 +156,6 @@ final class PartialTrace implements LineSink {
     eventCount += events;
     number += events;
     eventsByProcess[process] = number - 1;
-  }
-
-  /** Room for a map's changes on their way to its column. */
-  BlockColumn changesFor(int count) {
-    changes.kind = BlockColumn.Kind.VARIABLE;
-    changes.size = count;
-    changes.makeRoom(size -> 2 * size);
-    return changes;
   }
 
   List<MessageIds> ids() {

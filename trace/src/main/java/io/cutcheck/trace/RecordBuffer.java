@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Append-only records of bytes, in a chain of growing blocks. No record spans two blocks. */
-class RecordBuffer {
+final class RecordBuffer {
   private static final int SMALLEST_BLOCK = 64;
   private static final int LARGEST_BLOCK = 1 << 13;
 
@@ -23,7 +23,7 @@ class RecordBuffer {
   }
 
   /** Makes room for so many bytes at the end. */
-  final void reserve(int count) {
+  void reserve(int count) {
     if (count > limit - end) {
       nextBlock(count);
     }
@@ -42,7 +42,7 @@ class RecordBuffer {
   }
 
   /** The records so far. No block is empty. */
-  final List<Block> blocks() {
+  List<Block> blocks() {
     var blocks = new ArrayList<>(full);
     if (end > start) {
       blocks.add(new Block(bytes, start, end));
