@@ -47,7 +47,7 @@ The lock went too. 3.1 lets a log be resumed while its first writer is still the
 
 3. **Commands read a tape in a folder.** A 3.1 harness could kill every process and check the folder unsealed, and with blocks on the tape that takes a few lines. A tar is not looked into, since a tape may come before its log.
 6. **No packed ids.** 25,000 random UUIDs take 18.4 bytes each under `zstd -1` as text, and 16.0 packed. That saves 13% of one lane, for a second spelling in every decoder.
-7. **Mapped, with JSON as the way out.** Two positioned writes an event would cost more than 3.1's one, which is 1.4 µs of its 1.8. Real kills lose nothing on ext4. No network file system or sandbox was tried.
+7. **Mapped, with JSON as the way out.** Two positioned writes an event would cost more than 3.1's one, which is most of its 1.6 µs; they were not built. Real kills lose nothing on ext4. No network file system or sandbox was tried.
    Windows can't delete a mapped file, so the libraries write JSON there.
 8. See [the writers](#the-writers).
 
@@ -91,4 +91,55 @@ The changes were not timed. The tape's running CRC adds a call for each event.
 
 ## The writers
 
-Not measured yet.
+All figures are from four cores of a 32-core Xeon that was busy with other work, at a load of 10 to 60. Old and new ran in turns. Single runs differ by up to a factor of two.
+
+**Java,** `bench/LogCost.java`, in ns an event. The goal was a third of 3.1's time.
+
+| | set | map key | receive, set, send | set from 4 threads |
+| --- | --- | --- | --- | --- |
+| 3.1, five runs | 1,280 to 2,000 | 1,760 to 2,070 | 2,840 to 3,900 | 2,920 to 3,140 |
+| now | 300 to 640 | 750 to 1,030 | 1,360 to 1,710 | 1,380 to 1,650 |
+| ratio of medians | **0.24** | **0.43** | **0.45** | **0.49** |
+| the same in a sixth round, when the compiler is done, of three runs | 0.22 | 0.20 | 0.29 | 0.41 |
+
+So the benchmark as it stands meets the goal only for a plain `set`. A warm JVM meets it for one thread, and four threads on one log wait for its lock. The steps, each against the 3.1 of its own turns:
+
+| | set | map key | receive, set, send | 4 threads |
+| --- | --- | --- | --- | --- |
+| the tape alone | 0.45 | 0.50 | 0.58 | 0.68 |
+| and no lock for an event that is under way, a record for each variable, received ids by their stems, and a cache of names; not timed apart | 0.35 | 0.48 | 0.50 | 0.54 |
+| and a short path for columns of one entry | 0.24 | 0.43 | 0.45 | 0.49 |
+
+The wrong guess was that the system call was all of it: an event that changed nothing took 350 ns, and most of a third was gone before any encoding. What is left is flat. Of the longest event, 30% is encoding, nearly all for the tape;
+12% is taking ids apart again; and 15% is the benchmark's own strings and maps. The next step would be to hand the encoder a prefix and a counter, and to drop the objects of `PendingEvent`.
+
+**A small run costs more:** five logs of 20 events take 2.7 to 2.9 ms, against 1.2 to 1.6. Each writes and maps a tape.
+
+**The others,** in µs, of three runs. Go and Rust were not tuned, and read the time of day for each event. At a load of 10 they took about half of this.
+
+| | set | map key | receive, set, send |
+| --- | --- | --- | --- |
+| Python 3.1 | 17 to 22 | 22 to 24 | 31 to 35 |
+| Python now | 20 to 22 | 24 to 26 | 46 to 48 |
+| Go | 0.54 to 0.68 | 0.59 to 0.83 | 1.7 to 2.4 |
+| Rust | 0.34 to 0.44 | 0.39 to 0.54 | 1.3 to 1.8 |
+
+**Python pays up to half more.** `json` is written in C, and the columns are not. It is that little only because the usual event gets an encoder of its own for the tape, and an event that changes nothing takes half the time it did.
+Its ids were `a#3.0`, with a prefix for each event, and now count the messages.
+
+**Bytes.** The longest event above takes 8.7, against 154 as JSON, neither compressed. Question 8, for 347,312 events of the six largest logs of a payments run, whose JSON has 86 bytes an event, and 12.9 under zstd:
+
+| events a block | 1 | 128 | 512 | 2,048 | 8,192 | 32,768 |
+| --- | --- | --- | --- | --- | --- | --- |
+| bytes an event | 67.7 | 11.5 | 10.1 | 9.6 | 9.4 | 8.9 |
+| under `zstd -1` | 10.5 | 6.0 | 5.4 | 4.9 | 4.5 | 4.0 |
+
+A tape of 256 KiB holds about 3,800 of those, so its blocks are 6% larger than the largest, or 17% under zstd. 512 such tapes take 128 MiB. It is the size in all four libraries.
+
+**`generate --encoding columns` converts its JSON in memory,** since half of its simulators write their lines as text. So it shows nothing of what a simulator saves: 2 million events of 512 processes take 5.8 to 6.3 s of CPU and 9.9 MB,
+against 3.2 to 3.4 s and 26.8 MB as compressed JSON. `LogWriter` could feed the encoder directly for the payments and sharded shapes.
+
+**Go and Rust keep no state.** Leaving out unchanged values and telling duplicates would need a decoder of columns in each, for resuming. A simulator knows both.
+
+**Tests.** `conformance/` gives the four the same lines, has `cutcheck convert` and `verify` read them back, kills each writer 24 times at random moments, and has each seal and resume the others' logs.
+Reading the steps again found one flaw that no test had: an event too large for an empty tape left two uncommitted blocks, which a sealer would have refused. It now overwrites the open block.

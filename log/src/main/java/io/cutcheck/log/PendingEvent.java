@@ -15,7 +15,7 @@ public final class PendingEvent {
   final String label;
   final Thread thread = Thread.currentThread();
   final List<Consumer<LoggedState>> updates = new ArrayList<>(2);
-  final List<LoggedEvent.Send> sends = new ArrayList<>();
+  List<LoggedEvent.Send> sends = List.of();
   Set<String> receipts = Set.of();
 
   private final ProcessLog log;
@@ -84,7 +84,9 @@ public final class PendingEvent {
    */
   public PendingEvent addSend(String id, String to, Map<String, ?> fields) {
     requireUnlogged();
-    sends.add(log.checked(() -> message(id, to, fields)));
+    LoggedEvent.Send send = log.checked(() -> message(id, to, fields));
+    sends = sends.isEmpty() ? new ArrayList<>(2) : sends;
+    sends.add(send);
     return this;
   }
 

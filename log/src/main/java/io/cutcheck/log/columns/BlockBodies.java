@@ -8,6 +8,8 @@ final class BlockBodies {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(Abbreviations.DIGITS + 1).toArray();
 
+  private static final int LONGEST_LONE_ENTRY = 64;
+
   private final OpenBlock block;
   private final ByteSink out = new ByteSink();
   private long[] lane = new long[16];
@@ -67,12 +69,60 @@ final class BlockBodies {
         int from = onlyLast ? column.firstOfLastEvent : 0;
         int to = part == BlockPart.ALL_BUT_LAST ? block.endOfEarlier(column) : column.size;
         if (column.kind == kind && from < to) {
-          column(column, from, to, kind == ColumnBuffer.FIELD ? messagesLeftOut : eventsLeftOut);
+          int leftOut = kind == ColumnBuffer.FIELD ? messagesLeftOut : eventsLeftOut;
+          if (to - from > 1 || !loneEntry(column, from, leftOut)) {
+            column(column, from, to, leftOut);
+          }
           written++;
         }
       }
     }
     return written;
+  }
+
+  /**
+   * Writes the same bytes as {@link #column} for the usual column of one entry, of which a tape has
+   * little else, in a third of the time. Returns false for a rare one.
+   */
+  private boolean loneEntry(ColumnBuffer column, int entry, int ownersLeftOut) {
+    int kind = column.kind;
+    boolean hasId = kind >= ColumnBuffer.SEND && kind <= ColumnBuffer.RECEIVE_AGAIN;
+    boolean isNamed = kind >= ColumnBuffer.FIELD && kind <= ColumnBuffer.MAP;
+    boolean isUsual =
+        kind == ColumnBuffer.MAP
+            ? isPut(column.forms[entry])
+            : isNamed
+                || kind == ColumnBuffer.LABEL
+                || hasId && column.forms[entry] >= 0
+                || kind == ColumnBuffer.TIMESTAMP && column.keys[entry] == 0;
+    if (!isUsual) {
+      return false;
+    }
+    out.reserve(LONGEST_LONE_ENTRY);
+    byte[] bytes = out.bytes;
+    int at = out.length;
+    bytes[at++] = (byte) kind;
+    bytes[at++] = (byte) column.type;
+    at = isNamed ? ByteSink.varint(bytes, at, indexOf(column.name)) : at;
+    bytes[at++] = 1;
+    at = ByteSink.laneOfOne(bytes, at, column.owners[entry] - ownersLeftOut);
+    if (hasId) {
+      at = ByteSink.laneOfOne(bytes, at, 1 + indexOf(column.forms[entry]));
+      at = ByteSink.laneOfOne(bytes, at, ByteSink.zigzag(column.keys[entry]));
+    } else if (kind == ColumnBuffer.MAP) {
+      long key = column.keys[entry];
+      at = ByteSink.laneOfOne(bytes, at, column.forms[entry]);
+      at =
+          ByteSink.laneOfOne(
+              bytes, at, column.forms[entry] == ColumnBuffer.PUT ? key : indexOf((int) key));
+    }
+    if (!hasId || kind == ColumnBuffer.SEND) {
+      long value = column.values[entry];
+      boolean isText = hasId || kind == ColumnBuffer.LABEL || column.type == EventColumns.STRING;
+      at = ByteSink.laneOfOne(bytes, at, isText ? indexOf((int) value) : value);
+    }
+    out.length = at;
+    return true;
   }
 
   private void column(ColumnBuffer column, int from, int to, int ownersLeftOut) {
@@ -160,13 +210,8 @@ final class BlockBodies {
   }
 
   private void values(ColumnBuffer column, int type, int from, int to) {
-    if (to - from == 1) {
-      long value = column.values[from];
-      out.laneOfOne(type == EventColumns.STRING ? indexOf((int) value) : value);
-    } else {
-      System.arraycopy(column.values, from, lane, 0, to - from);
-      typedLane(type, to - from);
-    }
+    System.arraycopy(column.values, from, lane, 0, to - from);
+    typedLane(type, to - from);
   }
 
   private void typedLane(int type, int count) {

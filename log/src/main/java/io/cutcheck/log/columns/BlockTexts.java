@@ -1,15 +1,10 @@
 package io.cutcheck.log.columns;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The texts of one block, numbered from 0. Those that are interned get one number each. */
 final class BlockTexts {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int HEAD_BYTES = 2 * Long.BYTES;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -93,7 +88,7 @@ final class BlockTexts {
   private static long word(byte[] bytes, int at, int end) {
     int size = Math.max(0, Math.min(end - at, Long.BYTES));
     if (at <= bytes.length - Long.BYTES) {
-      return (long) WORDS.get(bytes, at) & ~(-1L << 4 * size << 4 * size);
+      return (long) ByteSink.WORDS.get(bytes, at) & ~(-1L << 4 * size << 4 * size);
     }
     long word = 0;
     for (int i = 0; i < size; i++) {

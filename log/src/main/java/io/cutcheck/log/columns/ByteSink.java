@@ -1,9 +1,15 @@
 package io.cutcheck.log.columns;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing array of bytes, with the encoding's forms of numbers. */
 final class ByteSink {
+  static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final int LONGEST_VARINT = 10;
 
   byte[] bytes = new byte[256];
@@ -16,23 +22,38 @@ final class ByteSink {
   }
 
   void add(byte[] from, int start, int end) {
-    reserve(end - start);
-    System.arraycopy(from, start, bytes, length, end - start);
+    reserve(end - start + Long.BYTES);
+    if (end - start <= Long.BYTES && start <= from.length - Long.BYTES) {
+      WORDS.set(bytes, length, (long) WORDS.get(from, start));
+    } else {
+      System.arraycopy(from, start, bytes, length, end - start);
+    }
     length += end - start;
   }
 
-  /** Also for a single byte under 128, which is its own varint. Leaves room for one more byte. */
+  /** Also for a single byte under 128, which is its own varint. */
   void varint(long value) {
-    reserve(LONGEST_VARINT + 1);
-    byte[] out = bytes;
-    int at = length;
+    reserve(LONGEST_VARINT);
+    length = varint(bytes, length, value);
+  }
+
+  /** Returns where it ends. There must be room. */
+  static int varint(byte[] out, int start, long value) {
+    int at = start;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       out[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
     out[at] = (byte) rest;
-    length = at + 1;
+    return at + 1;
+  }
+
+  /** A lane of one value, as {@link #varint(byte[], int, long)}. */
+  static int laneOfOne(byte[] out, int start, long value) {
+    int at = varint(out, start, zigzag(value));
+    out[at] = 0;
+    return at + 1;
   }
 
   /** As UTF-8, in which half a surrogate pair takes three bytes. */
@@ -41,6 +62,11 @@ final class ByteSink {
     byte[] out = bytes;
     int at = length;
     int index = 0;
+    while (index < text.length() && text.charAt(index) < 0x80) {
+      out[at + index] = (byte) text.charAt(index);
+      index++;
+    }
+    at += index;
     while (index < text.length()) {
       int c = text.codePointAt(index);
       index += Character.charCount(c);
@@ -59,9 +85,7 @@ final class ByteSink {
 
   /** Writes the first values as a plain lane, and overwrites them. */
   void plainLane(long[] values, int count) {
-    if (count == 1) {
-      laneOfOne(values[0]);
-    } else if (count > 0) {
+    if (count > 0) {
       long least = values[0];
       for (int i = 1; i < count; i++) {
         least = Math.min(least, values[i]);
@@ -77,9 +101,7 @@ final class ByteSink {
 
   /** Writes the first values as a delta lane, and overwrites them. */
   void deltaLane(long[] values, int count) {
-    if (count == 1) {
-      laneOfOne(values[0]);
-    } else if (count > 0) {
+    if (count > 0) {
       long start = values[0];
       long previous = start;
       long bits = 0;
@@ -91,12 +113,6 @@ final class ByteSink {
       }
       lane(start, values, count, bits);
     }
-  }
-
-  /** Nearly every lane on a tape is such a one. */
-  void laneOfOne(long value) {
-    varint(zigzag(value));
-    bytes[length++] = 0;
   }
 
   private void lane(long start, long[] offsets, int count, long bits) {
