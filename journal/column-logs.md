@@ -142,4 +142,5 @@ against 3.2 to 3.4 s and 26.8 MB as compressed JSON. `LogWriter` could feed the 
 **Go and Rust keep no state.** Leaving out unchanged values and telling duplicates would need a decoder of columns in each, for resuming. A simulator knows both.
 
 **Tests.** `conformance/` gives the four the same lines, has `cutcheck convert` and `verify` read them back, kills each writer 24 times at random moments, and has each seal and resume the others' logs.
+Three bugs planted in the Go library failed three of those tests: a wrong commit, no open block, and a sealer that cuts off anything.
 Reading the steps again found one flaw that no test had: an event too large for an empty tape left two uncommitted blocks, which a sealer would have refused. It now overwrites the open block.
