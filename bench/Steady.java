@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
+import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.cluster.security.Tls;
 
 /**
@@ -132,7 +134,8 @@ class Steady {
 
   String upload(int number, String against) throws Exception {
     String run = client + "-" + number;
-    var result = cluster.upload(run, tars.get(number % tars.size()), against, batch);
+    var options = new UploadOptions(against, batch, Map.of(), false, IgnoredFiles.NONE);
+    var result = cluster.store(run, tars.get(number % tars.size()), options);
     if (!(result instanceof UploadResult.Stored)) {
       throw new AssertionError(run + ": " + result);
     }

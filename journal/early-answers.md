@@ -30,6 +30,7 @@ Found while designing, each now with a test:
 | cancelling its only check left a run unread for good | `ValidationJob`, whenever its last job ends |
 | losing an unread run's logs overwrote the rejection that it had yet to mend, and finding them again removed both | that one moves to `RUN+again` |
 | a forced rebuild reads what it finds as a stored run, which is forgiven a stray file that may hold a log | those faults get 422 at once, also with `Prefer`, so such a tar is never stored |
+| a plain upload's run could be listed and read before its 422 | until some client is told 202, it is `pending`, and lookups pass it over |
 | a rejected run's name passed to other logs before its client asked | rejections are kept by name and hash |
 
 ## Too large
@@ -39,7 +40,7 @@ A job's memory is a guess. If that proves too low, the job is put back and runs 
 
 ## What it costs
 
-- A rejected run's bytes are on three disks until clean-up takes them, and a plain upload's run can be seen before its 201 or 422.
+- A rejected run's bytes are on three disks until clean-up takes them. A rejected upload also fixes what its suite's name means in its batch, as a valid one does.
 - A plain `PUT` waits behind its batch's backlog, and gets 503 after 75 s. Its run keeps its place.
 - Reading and checking are one job, so the last runs of a burst end less evenly.
 

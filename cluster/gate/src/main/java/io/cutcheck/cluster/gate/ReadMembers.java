@@ -17,6 +17,7 @@ import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -40,7 +41,7 @@ public record ReadMembers(
   public enum Detail {
     /**
      * Its run's statuses, whoever asked for them, and with the runs that are only kept. They are
-     * shown, and no batch is judged by them.
+     * shown, and no batch is judged by them. So runs that no client has been told of are left out.
      */
     KNOWN_STATUSES,
     STATUSES,
@@ -111,10 +112,16 @@ public record ReadMembers(
     int bytes = 0;
     boolean withKept = detail == Detail.KNOWN_STATUSES && row.counts().kept() > 0;
     int most = withKept ? Math.min(limit, MOST_MERGED) : limit;
+    boolean hidesSome =
+        detail == Detail.KNOWN_STATUSES && !withKept && RunTable.PENDING.hasAny(rows);
     Iterator<MemberRow> members =
         withKept
             ? KeptRuns.withMembers(rows, row, after, most + 1).iterator()
-            : MemberTable.MEMBERS.after(rows, after, batchId).map(Table.Entry::value).iterator();
+            : MemberTable.MEMBERS
+                .after(rows, after, batchId)
+                .map(Table.Entry::value)
+                .filter(it -> !hidesSome || it.expired() || !RunTable.PENDING.has(rows, it.run()))
+                .iterator();
     while (bytes < PAGE_BYTES && runs.size() < most && members.hasNext()) {
       runs.add(run(rows, join, members.next()));
       bytes += runs.getLast().bytes();

@@ -44,6 +44,9 @@ public final class UploadRoutes {
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
+  /** Any reader may wait, so that must take no upload's place. */
+  private final Semaphore waits = new Semaphore(MOST_UPLOADS);
+
   public UploadRoutes(
       ResourceLookup lookup,
       RunStore store,
@@ -80,11 +83,13 @@ public final class UploadRoutes {
       throw lookup.gone(name, sha256);
     }
     String hash = run.facts().tar().hash();
-    takePlace();
+    if (!waits.tryAcquire()) {
+      throw new Unavailable("too many calls are waiting on this node");
+    }
     try {
       run = intake.validations().await(run, wait, call::clientHasGone).run();
     } finally {
-      uploads.release();
+      waits.release();
     }
     if (run == null) {
       throw lookup.gone(name, hash);

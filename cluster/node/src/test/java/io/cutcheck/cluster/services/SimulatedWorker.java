@@ -3,7 +3,7 @@ package io.cutcheck.cluster.services;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
-import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.lookup.UploadTargets;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.checking.JobServices;
@@ -26,6 +26,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -123,7 +124,12 @@ final class SimulatedWorker {
       throws IOException, InterruptedException {
     boolean early = suite != null; // Its client goes on to wait for the report.
 
-    RunRow found = node.catalog().read(new CheckTarget(run, null, suite)).run();
+    RunRow found =
+        node.catalog()
+            .read(new UploadTargets(List.of(run), null, suite, false, Map.of()))
+            .places()
+            .getFirst()
+            .run();
     node.tasks().clock().sleep(processor.copy(receiving));
     var request =
         new UploadRequest(

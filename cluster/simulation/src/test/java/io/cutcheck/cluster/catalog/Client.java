@@ -153,6 +153,10 @@ final class Client {
 
   /** The upload as a node sends it that has not read the logs. */
   static Upload unread(Upload upload, Call call) {
+    return unread(upload, call, true);
+  }
+
+  static Upload unread(Upload upload, Call call, boolean early) {
     RunUpload run = upload.runs().getFirst();
     var reading = new Unvalidated(LIMITS, List.of(), run.batch() != null, false, false);
     return new Upload(
@@ -173,7 +177,7 @@ final class Client {
                 Map.of(),
                 List.of(),
                 run.sameAs() == 0 ? null : run.digest(),
-                true)));
+                early)));
   }
 
   UploadOutcome.Kind send(Upload upload) {

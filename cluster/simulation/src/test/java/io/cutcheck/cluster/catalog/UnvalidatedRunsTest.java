@@ -14,6 +14,9 @@ import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.cluster.Leave;
 import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.Tick;
+import io.cutcheck.cluster.catalog.lookup.ListRuns;
+import io.cutcheck.cluster.catalog.lookup.RunByName;
+import io.cutcheck.cluster.catalog.lookup.RunFilter;
 import io.cutcheck.cluster.catalog.lookup.SameRun;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
@@ -28,6 +31,7 @@ import io.cutcheck.cluster.catalog.run.Validate;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Blob;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.UploadOrigin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,6 +192,29 @@ class UnvalidatedRunsTest {
   }
 
   @Test
+  void aRunWhoseUploadWaitsIsShownToNobodyUntilAClientIsToldOfIt() {
+    client.run(client.upload("other", "b"));
+    Upload upload = client.upload("r", BAD, "b", SUITE, Map.of("k", "v"));
+    client.run(Client.unread(upload, client.now(), false));
+    assertThat(client.problems()).isEmpty();
+    assertThat(client.catalog.inspect(new RunByName("r")::read)).isEmpty();
+    assertThat(client.run(new Pin(client.now(), "r", true))).isFalse();
+    assertThat(listed(null, Map.of())).isEqualTo(listed("b", Map.of())).containsExactly("other");
+    assertThat(listed(null, Map.of("k", "v"))).isEmpty();
+
+    send("r", BAD, "b", SUITE, null);
+    assertThat(client.problems()).isEmpty();
+    assertThat(listed("b", Map.of("k", "v"))).containsExactly("r");
+  }
+
+  private List<String> listed(String batch, Map<String, String> tags) {
+    var filter = new RunFilter(batch, Prefixes.ANY, tags, null);
+    ListRuns.Page page = client.catalog.inspect(new ListRuns(filter, "", 9, false, true)::read);
+    assertThat(page.count()).isEqualTo(page.names().size());
+    return page.names();
+  }
+
+  @Test
   void aRunIsTooLargeOnlyIfItIsForEveryNode() {
     var large = new NodeLimits(10, 10, 10, 10, 5000);
     client.run(new NodeLimits.Announce("n1", Client.LIMITS));
@@ -261,7 +288,7 @@ class UnvalidatedRunsTest {
               random.nextInt(6) == 0 ? null : "b" + random.nextInt(3),
               random.nextInt(3) == 0 ? null : SUITE,
               Map.of());
-      return Client.unread(upload, client.now());
+      return Client.unread(upload, client.now(), random.nextBoolean());
     }
     return choice == 5
         ? CommandHistoriesTest.fault(random, client)

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 public record AskCheck(Call call, String run, String suite) implements Command<Optional<CheckRow>> {
   @Override
   public Optional<CheckRow> apply(Transaction tx) {
-    RunRow stored = RunTable.RUNS.get(tx, run).orElse(null);
+    RunRow stored = RunTable.shown(tx, run).orElse(null);
     SuiteRow version = SuiteTable.resolve(tx, suite).orElse(null);
     if (stored == null || version == null) {
       return Optional.empty();

@@ -31,7 +31,7 @@ public record AskQuery(Call call, String run, String question, long spaceBytes, 
 
   @Override
   public Optional<CheckRow> apply(Transaction tx) {
-    return RunTable.RUNS.get(tx, run).map(stored -> ask(tx, stored));
+    return RunTable.shown(tx, run).map(stored -> ask(tx, stored));
   }
 
   private CheckRow ask(Transaction tx, RunRow stored) {

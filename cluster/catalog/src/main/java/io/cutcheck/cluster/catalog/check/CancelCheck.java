@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 public record CancelCheck(Call call, String run, String name) implements Command<Integer> {
   @Override
   public Integer apply(Transaction tx) {
-    RunRow stored = RunTable.RUNS.get(tx, run).orElse(null);
+    RunRow stored = RunTable.shown(tx, run).orElse(null);
     if (stored == null) {
       return 0;
     }

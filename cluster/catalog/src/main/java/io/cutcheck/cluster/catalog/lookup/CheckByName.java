@@ -37,7 +37,7 @@ public record CheckByName(String run, String name) implements Query<Optional<Che
 
   @Override
   public Optional<Found> read(Rows rows) {
-    return RunTable.RUNS.get(rows, run).map(row -> new Found(row, check(rows, row).orElse(null)));
+    return RunTable.shown(rows, run).map(row -> new Found(row, check(rows, row).orElse(null)));
   }
 
   private Optional<CheckRow> check(Rows rows, RunRow row) {

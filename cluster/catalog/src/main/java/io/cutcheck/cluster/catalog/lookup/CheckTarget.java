@@ -36,7 +36,7 @@ public record CheckTarget(String run, String batch, String suite)
             .flatMap(name -> BatchTable.suiteToAsk(rows, batch, name))
             .map(SuiteRow::version);
     return new Target(
-        run == null ? null : RunTable.RUNS.get(rows, run).orElse(null),
+        run == null ? null : RunTable.shown(rows, run).orElse(null),
         batch != null && BatchTable.BATCHES.has(rows, batch),
         version.orElse(null),
         version.map(exact -> SuiteTable.displayName(rows, exact)).orElse(null));

@@ -29,7 +29,7 @@ public record DescribeRun(String name) implements Query<Optional<DescribeRun.Des
 
   @Override
   public Optional<Description> read(Rows rows) {
-    return RunTable.RUNS.get(rows, name).map(run -> describe(rows, run));
+    return RunTable.shown(rows, name).map(run -> describe(rows, run));
   }
 
   private static Description describe(Rows rows, RunRow run) {

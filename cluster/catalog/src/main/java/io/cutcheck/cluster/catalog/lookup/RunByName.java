@@ -10,6 +10,6 @@ import java.util.Optional;
 public record RunByName(String name) implements Query<Optional<RunRow>> {
   @Override
   public Optional<RunRow> read(Rows rows) {
-    return RunTable.RUNS.get(rows, name);
+    return RunTable.shown(rows, name);
   }
 }

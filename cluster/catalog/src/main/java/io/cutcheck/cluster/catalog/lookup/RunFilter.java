@@ -30,13 +30,29 @@ import java.util.stream.Stream;
  */
 public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tags, Boolean pinned) {
   long count(Rows rows) {
+    long pending =
+        RunTable.PENDING
+            .scan(rows)
+            .filter(it -> matches(rows, RunTable.RUNS.get(rows, it.text(0)).orElseThrow()))
+            .count();
+    return countWithPending(rows) - pending;
+  }
+
+  private boolean matches(Rows rows, RunRow run) {
+    return prefixes.cover(run.name())
+        && (pinned == null || pinned == run.isPinned())
+        && (batch == null || run.batches().contains(batch))
+        && tagsOf(rows, run).values().entrySet().containsAll(tags.entrySet());
+  }
+
+  private long countWithPending(Rows rows) {
     boolean anyName = prefixes.equals(Prefixes.ANY);
     if (batch == null && Boolean.FALSE.equals(pinned)) {
-      return new RunFilter(null, prefixes, tags, null).count(rows)
-          - new RunFilter(null, prefixes, tags, true).count(rows);
+      return new RunFilter(null, prefixes, tags, null).countWithPending(rows)
+          - new RunFilter(null, prefixes, tags, true).countWithPending(rows);
     }
     if (pinned != null || tags.size() + (anyName ? 0 : 1) + (batch == null ? 0 : 1) > 1) {
-      return names(rows, "").count();
+      return namesWithPending(rows, "").count();
     }
     if (batch != null) {
       return BatchTable.BATCHES
@@ -54,6 +70,12 @@ public record RunFilter(String batch, Prefixes prefixes, Map<String, String> tag
 
   /** In order, from the first that sorts after the given text. */
   Stream<String> names(Rows rows, String after) {
+    boolean anyPending = RunTable.PENDING.hasAny(rows);
+    return namesWithPending(rows, after)
+        .filter(run -> !anyPending || !RunTable.PENDING.has(rows, run));
+  }
+
+  private Stream<String> namesWithPending(Rows rows, String after) {
     return prefixes.all().stream()
         .flatMap(prefix -> candidates(rows, prefix, after))
         .filter(run -> pinned == null || RunTable.PINNED.has(rows, run) == pinned);

@@ -10,7 +10,7 @@ import io.cutcheck.cluster.catalog.call.Setting;
 public record Pin(Call call, String run, boolean pinned) implements Command<Boolean> {
   @Override
   public Boolean apply(Transaction tx) {
-    RunRow old = RunTable.RUNS.get(tx, run).orElse(null);
+    RunRow old = RunTable.shown(tx, run).orElse(null);
     if (old == null) {
       return false;
     }

@@ -47,6 +47,13 @@ public record RunRow(
     return facts.isValidated();
   }
 
+  /**
+   * Whether its uploads all wait for its validation. No client has been told of it, or is shown it.
+   */
+  public boolean isPending() {
+    return !isValidated() && !facts.unvalidated().acknowledged();
+  }
+
   public boolean hasRoomFor(String batch) {
     return batches.size() < MOST_BATCHES || batches.contains(batch);
   }

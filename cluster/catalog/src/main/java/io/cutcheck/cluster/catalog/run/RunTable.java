@@ -31,6 +31,9 @@ public final class RunTable {
   /** The others, by clock and name. */
   static final Table<Boolean> BY_AGE = new Table<>("run-age", Boolean.class);
 
+  /** The names of those that are {@linkplain RunRow#isPending pending}. */
+  public static final Table<Boolean> PENDING = new Table<>("run-pending", Boolean.class);
+
   private static final Counter COUNT = new Counter("run-count");
 
   private RunTable() {}
@@ -38,6 +41,11 @@ public final class RunTable {
   /** The run, unless its name has passed to other logs. */
   public static Optional<RunRow> find(Rows rows, String name, long id) {
     return RUNS.get(rows, name).filter(run -> run.id() == id);
+  }
+
+  /** The run of that name, for a client. */
+  public static Optional<RunRow> shown(Rows rows, String name) {
+    return RUNS.get(rows, name).filter(run -> !run.isPending());
   }
 
   public static long count(Rows rows) {
@@ -57,6 +65,9 @@ public final class RunTable {
       tx.write(indexKey(old), null);
     }
     RUNS.put(tx, run, run.name());
+    if (run.isPending() != (old != null && old.isPending())) {
+      tx.write(PENDING.key(run.name()), run.isPending() ? CatalogCodec.write(true) : null);
+    }
     tx.write(indexKey(run), CatalogCodec.write(true));
     TagIndex.update(tx, run.name(), old == null ? Tags.NONE : old.tags(), run.tags());
     FileTable.use(tx, use(run), old == null ? null : old.logs(), run.logs());
@@ -122,6 +133,9 @@ public final class RunTable {
     TagIndex.update(tx, run.name(), run.tags(), Tags.NONE);
     tx.write(indexKey(run), null);
     RUNS.delete(tx, run.name());
+    if (run.isPending()) {
+      PENDING.delete(tx, run.name());
+    }
     COUNT.add(tx, -1);
     NameCounts.remove(tx, run.name());
   }
