@@ -36,8 +36,8 @@ public final class Recount {
   private static final List<String> DERIVED =
       List.of(
           ("file file-count file-replica file-use run-pin run-pending run-age run-count run-tag"
-               + " queue queue-count query-bytes query-count query-long-bytes checkpoint-bytes"
-               + " batch-id batch-age run-landmark tag-count total failure")
+                  + " queue queue-count query-bytes query-count query-long-bytes checkpoint-bytes"
+                  + " batch-id batch-age run-landmark tag-count total failure")
               .split(" "));
 
   private final Rows rows;

@@ -118,7 +118,8 @@ class CommandHistoriesTest {
     client.run(client.publish(client.checks().getFirst(), "hr"));
     MemoryRows sound = new MemoryRows();
     sound.apply(client.catalog.inspect(rows -> rows.stream(Key.EMPTY, Key.EMPTY.end()).toList()));
-    for (String table : List.of("file-replica", "file-use", "run-age", "run-tag", "job", "total")) {
+    for (String table :
+        List.of("file-replica", "file-use", "run-age", "run-tag", "queue", "total")) {
       MemoryRows damaged = sound.copy();
       Key prefix = Key.EMPTY.with(table);
       damaged.apply(List.of(new Row(sound.scan(prefix, prefix.end(), 1).getFirst().key(), null)));
