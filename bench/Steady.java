@@ -8,6 +8,7 @@ import io.cutcheck.cluster.client.UploadOptions;
 import io.cutcheck.cluster.client.UploadResult;
 import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.cluster.security.Tls;
+import io.cutcheck.trace.IgnoredFiles;
 
 /**
  * Keeps a running cluster under a steady load of any runs, through the real client, and compares
