@@ -110,6 +110,7 @@ ALL = [
     Workload("fulfilment-bugs", system("fulfilment", "--bugs", *FULFILMENT_BUGS)),
     Workload("fulfilment-unsettled", system("fulfilment", "--stop-under-load")),
     Workload("blocks", system("block_store")),
+    Workload("streams", system("stream_processor")),
     Workload("yardstick", yardstick),
     Workload("hard-sums", yardstick, SHARED / "hard-sums.toml", only_seed=1),
 ]
