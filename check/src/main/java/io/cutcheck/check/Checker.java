@@ -2,10 +2,15 @@ package io.cutcheck.check;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
+import io.cutcheck.detect.graph.FinalValue;
+import io.cutcheck.detect.loops.TooManyValues;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.query.Additions;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
@@ -26,6 +31,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,12 +53,19 @@ public final class Checker {
       "this is true at the empty cut, before anything has happened, so it holds whatever the run"
           + " does; to ask about the end, write \"definitely ended and ...\"";
 
+  private static final String TOO_MUCH_TO_DERIVE =
+      "its derived variables are too much work for this run, whatever the budget; loop over a whole"
+          + " map only at the events that need it";
+
   private final Trace trace;
   private final Fitter fitter;
   private final SkewAwareDetector detector;
   private final Verifier verifier;
   private final Certifier certifier;
   private final LongSupplier nanoTime;
+
+  /** For the latest questions that add columns to the run, by {@link Additions#keyOf}. */
+  private final MeteredCache<Object, Checker> extended = new MeteredCache<>(2);
 
   public Checker(Trace trace) {
     this(trace, System::nanoTime);
@@ -106,21 +119,88 @@ public final class Checker {
   public Verdict check(Question asked, CheckOptions options) {
     Question question = asked.on(trace);
     long start = nanoTime.getAsLong();
-    Verdict verdict = new GuessedPasses(trace).withheld(question, answer(question, options, true));
+    Verdict verdict = answerOnItsRun(question, options, true);
     return verdict.withStat("millis", millisSince(start));
   }
 
   /** As {@link #check}, but with any confirmed witness and no reason: for follow-up questions. */
   public Verdict decide(Question asked, CheckOptions options) {
     Question question = asked.on(trace);
-    return new GuessedPasses(trace).withheld(question, answer(question, options, false));
+    return answerOnItsRun(question, options, false);
+  }
+
+  /**
+   * The checker for this run with the columns that the question adds, such as its derived
+   * variables. May throw {@link OutOfSteps} and {@link TooManyValues}.
+   *
+   * @throws QueryError if those make the question invalid
+   */
+  public Checker on(Question question, SafePoint safePoint) {
+    return question.query().additions().isEmpty() || trace.hasAddedColumns()
+        ? this
+        : extended.get(
+            Additions.keyOf(question),
+            Meter.unlimited(),
+            _ -> new Checker(AddedRuns.of(verifier.run(), question, safePoint), nanoTime));
+  }
+
+  public Trace trace() {
+    return trace;
+  }
+
+  private Verdict answerOnItsRun(Question question, CheckOptions options, boolean explained) {
+    Checker checker;
+    try {
+      checker = on(question, options.safePoint());
+    } catch (QueryError error) {
+      return invalid(question, error);
+    } catch (OutOfSteps | TooManyValues _) {
+      return Verdict.of(
+          question,
+          new Outcome.Incomplete("derive", "nothing: " + TOO_MUCH_TO_DERIVE, 0),
+          List.of());
+    }
+    return new GuessedPasses(trace)
+        .withheld(question, checker.answer(question, options, explained));
+  }
+
+  private static Verdict invalid(Question question, QueryError error) {
+    return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+  }
+
+  /** The engine's value, which the checker must find at the full cut too. */
+  private Verdict finalValue(Question question, Fit fit, CheckOptions options) {
+    Budget budget = options.budgetFor(question, trace);
+    FinalValue found = detector.finalValue(fit.query(), question.skew(), budget);
+    if (found.open().orElse(null) instanceof Decision.Incomplete open) {
+      return publish(question, open, fit.warnings(), budget, options);
+    }
+    long value = found.value().orElseThrow();
+    Question claim =
+        question.withQuery(question.query().reaching(value)).withExpect(Expectation.HELD);
+    Verdict checked =
+        publish(
+            claim,
+            new Decision.Held(FinalValue.METHOD, trace.events().fullCut()),
+            List.of(),
+            budget,
+            options);
+    Outcome outcome =
+        checked.outcome() instanceof Outcome.Held held
+            ? new Outcome.Measured(held.method(), value, held.witness())
+            : checked.outcome();
+    Verdict verdict = Verdict.of(question, outcome, fit.warnings()).withStats(checked.stats());
+    return checked.details().get(Certification.DETAIL) instanceof Json certified
+        ? verdict.withDetail(Certification.DETAIL, certified)
+        : verdict;
   }
 
   private Verdict answer(Question question, CheckOptions options, boolean explained) {
     Fit fit = fit(question, options.safePoint());
     if (fit.error().isPresent()) {
-      QueryError error = fit.error().get();
-      return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
+      return invalid(question, fit.error().get());
+    } else if (question.query().modality() == Modality.FINALLY) {
+      return finalValue(question, fit, options);
     } else if (question.query().modality().isPeak()) {
       Verdict peak =
           new PeakMeasurement(this, detector, certifier, question, fit, options).verdict();
@@ -202,6 +282,16 @@ public final class Checker {
    */
   public Explanation explain(Question asked, SafePoint safePoint) {
     Question question = asked.on(trace);
+    Checker checker;
+    try {
+      checker = on(question, safePoint);
+    } catch (OutOfSteps | TooManyValues _) {
+      return new Explanation(List.of("can't be decided: " + TOO_MUCH_TO_DERIVE), List.of());
+    }
+    return checker.explainHere(question, safePoint);
+  }
+
+  private Explanation explainHere(Question question, SafePoint safePoint) {
     Fit fit = fit(question, safePoint);
     if (fit.error().isPresent()) {
       throw fit.error().get();
@@ -235,7 +325,7 @@ public final class Checker {
 
   /** Explains the cuts at which a question's predicate is true. */
   public WitnessExplainer explainer(Question question, SafePoint safePoint) {
-    return explainer(question.on(trace), List.of(), safePoint);
+    return on(question, safePoint).explainer(question.on(trace), List.of(), safePoint);
   }
 
   private WitnessExplainer explainer(Question question, List<Binding> hints, SafePoint safePoint) {

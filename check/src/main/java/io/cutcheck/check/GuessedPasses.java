@@ -31,7 +31,8 @@ record GuessedPasses(Trace trace) {
                 || question.expect() == Expectation.NEVER_HELD);
     if (!passesForAllCuts
         || !trace.variables().containsKey(UnprovenOrder.NEIGHBOURS.variable())
-        || !mayDiffer(question.query().predicate(), question.query().modality())) {
+        || question.query().additions().derived().isEmpty()
+            && !mayDiffer(question.query().predicate(), question.query().modality())) {
       return verdict;
     }
     String coverage = COVERAGE.formatted(verdict.status().word());

@@ -120,8 +120,17 @@ final class PredicateWalk {
       case Expr.Comparison comparison -> visitComparison(comparison, scope, known);
       case Expr.Aggregate aggregate -> visitAggregate(aggregate, scope, Lean.HIGH);
       case Tabular.Graph graph -> visitGraph(graph, scope);
+      case Tabular.Statistic statistic -> visitStatistic(statistic, scope);
       default -> expr.children().forEach(child -> visit(child, scope, NOT_KNOWN));
     }
+  }
+
+  private void visitStatistic(Tabular.Statistic statistic, List<BoundMember> scope) {
+    if (aggregates++ < MOST_AGGREGATES && sentences.size() < MOST_SENTENCES) {
+      sentences.add(
+          query.quote(statistic.span()) + " is " + evaluator.value(statistic, scope) + ".");
+    }
+    tipping.ifPresent(it -> it.addChanges(statistic, facts));
   }
 
   /** The first path that was met. */

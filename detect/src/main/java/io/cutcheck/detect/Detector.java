@@ -3,6 +3,7 @@ package io.cutcheck.detect;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Subformulas;
 import io.cutcheck.detect.graph.EachBindingSolver;
+import io.cutcheck.detect.graph.FinalValue;
 import io.cutcheck.detect.graph.GraphContext;
 import io.cutcheck.detect.graph.GraphSolver;
 import io.cutcheck.detect.graph.HistorySolver;
@@ -12,6 +13,8 @@ import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.loops.FullCut;
+import io.cutcheck.detect.normal.Statistics;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
@@ -29,6 +32,7 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Tolerance;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Derivation;
@@ -37,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -89,7 +94,8 @@ public final class Detector {
     return decide(query, Budget.of(trace, budget), workers);
   }
 
-  public Decision decide(Query query, Budget budget, Workers workers) {
+  public Decision decide(Query asked, Budget budget, Workers workers) {
+    Query query = new Statistics(trace).lowered(asked);
     if (!query.hasTabularForm()) {
       Plan plan = planner.plan(query, budget.planning());
       return query.modality() == Modality.POSSIBLY && suitsWindows(plan, budget)
@@ -128,7 +134,8 @@ public final class Detector {
    *
    * @param windowsToCome whether to leave it open, unsearched, if the windows should go first
    */
-  Ascent climb(Query query, boolean windowsToCome, Budget budget, Workers workers) {
+  Ascent climb(Query asked, boolean windowsToCome, Budget budget, Workers workers) {
+    Query query = new Statistics(trace).withoutDistinct(asked);
     if (query.predicate().hasTabularForm()) {
       return new Ascent(decide(query, budget, workers), Optional.empty());
     }
@@ -147,12 +154,25 @@ public final class Detector {
   }
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
-  WholeQueryAnswer judge(Query query, Budget budget, Workers workers) {
+  WholeQueryAnswer judge(Query asked, Budget budget, Workers workers) {
+    Query query =
+        asked.predicate() instanceof Tabular.ForEach ? new Statistics(trace).lowered(asked) : asked;
     try (var parts = new PartSearch(workers)) {
       return query.predicate() instanceof Tabular.NotLinearizable form
           ? HistorySolver.decide(query, form, contextOf(budget, parts))
           : EachBindingSolver.decide(query, contextOf(budget, parts));
     }
+  }
+
+  /** For a {@code finally}. */
+  FinalValue finalValue(Query query, Budget budget) {
+    try (var parts = new PartSearch(Workers.inline())) {
+      return FinalValue.of(query.predicate(), contextOf(budget, parts));
+    }
+  }
+
+  FullCut fullCut(Map<String, UnsetType> unset, Meter meter) {
+    return new FullCut(order, indexes, unset, meter);
   }
 
   private GraphContext contextOf(Budget budget, PartSearch parts) {
@@ -219,7 +239,8 @@ public final class Detector {
   }
 
   /** For a {@code possibly} or a peak that the rules have left open. */
-  Optional<Enclosure> enclose(Query query, Tolerance tolerance, Budget budget, Workers workers) {
+  Optional<Enclosure> enclose(Query asked, Tolerance tolerance, Budget budget, Workers workers) {
+    Query query = new Statistics(trace).withoutDistinct(asked);
     if (query.hasTabularForm()) {
       return Optional.empty();
     }
@@ -285,7 +306,17 @@ public final class Detector {
   /**
    * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
    */
-  public List<String> explain(Query query, SafePoint safePoint) {
+  public List<String> explain(Query asked, SafePoint safePoint) {
+    if (asked.modality() == Modality.FINALLY) {
+      return List.of(FinalValue.SUMMARY);
+    }
+    Query query = new Statistics(trace).lowered(asked);
+    if (query.predicate().contains(Tabular.Statistic.class::isInstance)
+        && !query.judgesSchedules()) {
+      return List.of(
+          "search: no fast method takes this distinct or percentile, so it visits the cuts one by"
+              + " one, and may end as incomplete");
+    }
     if (query.predicate().hasTabularForm()) {
       return switch (query.predicate()) {
         case Tabular.NotLinearizable _ -> HistorySolver.summaries();

@@ -1,12 +1,17 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.graph.FinalValue;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
+import io.cutcheck.detect.loops.FullCut;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Query;
+import io.cutcheck.query.Question;
 import io.cutcheck.query.Tolerance;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.util.Arrays;
@@ -69,6 +74,23 @@ public final class SkewAwareDetector {
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Workers workers) {
     return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, workers);
+  }
+
+  /** For a {@code finally}. */
+  public FinalValue finalValue(Query query, ClockSkew skew, Budget budget) {
+    return atTheEnd(query, skew).finalValue(query, budget);
+  }
+
+  /** An evaluator for the query's expressions. */
+  public FullCut fullCut(Question question, Meter meter) {
+    return atTheEnd(question.query(), question.skew()).fullCut(question.unset(), meter);
+  }
+
+  /** At the full cut, only {@code before} depends on the skew. */
+  private Detector atTheEnd(Query query, ClockSkew skew) {
+    return ordersEvents(skew) && query.predicate().contains(Expr.Before.class::isInstance)
+        ? under(skew)
+        : unbounded;
   }
 
   public List<String> explain(Query query, ClockSkew skew, SafePoint safePoint) {

@@ -49,7 +49,8 @@ final class AtomParser {
 
   /** Those of all that has been parsed. */
   QueryMarks marks() {
-    return new QueryMarks(Set.copyOf(timed), Optional.ofNullable(minWithoutDefault));
+    return new QueryMarks(
+        Set.copyOf(timed), Optional.ofNullable(minWithoutDefault), Additions.NONE);
   }
 
   Expr atom() {
@@ -113,7 +114,7 @@ final class AtomParser {
     int start = tokens.position();
     Token function = tokens.next();
     String name = function.text();
-    if (DomainParser.DOMAINS.contains(name)) {
+    if (DomainParser.DOMAINS.contains(name) || Mail.NAMES.contains(name)) {
       throw function.error("this is a domain; it follows \"in\", as in any(p.x for p in procs)");
     }
     if (name.equals(STAMPED)) {
@@ -185,7 +186,9 @@ final class AtomParser {
       Expr.Aggregate aggregate = aggregate(fold, start, start + 1, bracket, operators::expression);
       if (fold == Fold.MIN
           && minWithoutDefault == null
-          && Lists.any(aggregate.clauses(), clause -> isOverThePast(clause.domain()))) {
+          && Lists.any(
+              aggregate.clauses(),
+              clause -> isOverThePast(clause.domain()) && Mail.of(clause).isEmpty())) {
         minWithoutDefault = aggregate.span();
       }
       return aggregate;
@@ -290,7 +293,8 @@ final class AtomParser {
     Set<String> bound = new HashSet<>();
     while (tokens.accept("for")) {
       int start = tokens.position();
-      Domain domain = domains.domain();
+      DomainParser.Parsed parsed = domains.domain();
+      Domain domain = parsed.domain();
       if (clauses.size() == Queries.MAX_DEPTH) {
         throw Queries.tooDeep(domain.span());
       }
@@ -302,7 +306,12 @@ final class AtomParser {
         }
       }
       references.enter(domain);
-      clauses.add(new Clause(domain, filter()));
+      Optional<Expr> filter = filter();
+      clauses.add(
+          parsed
+              .mailOf()
+              .map(state -> Mail.clause((Domain.MessageSet) domain, state, filter))
+              .orElse(new Clause(domain, filter)));
     }
     return List.copyOf(clauses);
   }

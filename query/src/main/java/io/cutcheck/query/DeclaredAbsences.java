@@ -29,7 +29,10 @@ public record DeclaredAbsences(SortedMap<String, UnsetType> unset, SortedSet<Str
     }
     Query query = question.query();
     Set<String> byParameter = UnsetParameters.strings(query, question.unset());
-    for (String text : query.prepared().get(MENTIONED, query.predicate())) {
+    Set<String> mentioned = query.additions().mentioned();
+    mentioned.addAll(query.prepared().get(MENTIONED, query.predicate()));
+    query.additions().derived().forEach(it -> mentioned.remove(it.name()));
+    for (String text : mentioned) {
       if (question.unset().get(text) instanceof UnsetType type) {
         declared.unset.put(text, type);
       }
@@ -78,7 +81,7 @@ public record DeclaredAbsences(SortedMap<String, UnsetType> unset, SortedSet<Str
   }
 
   /** The names of variables, maps and fields, and the texts of literals. */
-  private static Set<String> mentionedIn(Expr predicate) {
+  static Set<String> mentionedIn(Expr predicate) {
     Set<String> texts = new HashSet<>();
     predicate.descendants().forEach(it -> addOwn(it, texts));
     return Set.copyOf(texts);

@@ -10,7 +10,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The parameters, definitions and models of a suite, which all of its files share.
+ * The parameters, definitions, derived variables and models of a suite, which all of its files
+ * share.
  *
  * @param parameters each is a Long, a Boolean, a String, or a list of one of those
  * @param expandedModels by name, what follows an expanded query that names the model
@@ -22,8 +23,10 @@ record Definitions(
     Map<String, Definition> definitions,
     Map<String, ModelTable> models,
     Map<String, String> expandedModels,
+    Map<String, DeriveTable.Expanded> derived,
     boolean traced) {
-  static final Definitions NONE = new Definitions(Map.of(), Map.of(), Map.of(), Map.of(), true);
+  static final Definitions NONE =
+      new Definitions(Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), true);
 
   /**
    * One entry of {@code [define]}.
@@ -135,7 +138,8 @@ record Definitions(
             "define: " + Json.quote(name) + " is defined twice; all the files share definitions");
       }
     }
-    Definitions definitions = new Definitions(parameters, byName, Map.of(), Map.of(), traced);
+    Definitions definitions =
+        new Definitions(parameters, byName, Map.of(), Map.of(), Map.of(), traced);
     Map<String, Set<String>> uses = new LinkedHashMap<>();
     for (Definition definition : all) {
       try {
@@ -166,7 +170,12 @@ record Definitions(
         throw new SuiteError("the models expand to more than " + Suite.MAX_LENGTH + " characters");
       }
     }
-    return new Definitions(parameters, definitions, byName, expanded, traced);
+    return new Definitions(parameters, definitions, byName, expanded, derived, traced);
+  }
+
+  Definitions withDerived(List<DeriveTable> all) throws SuiteError {
+    return new Definitions(
+        parameters, definitions, models, expandedModels, DeriveTable.expandAll(all, this), traced);
   }
 
   private static void requireOwnName(String table, String name) throws SuiteError {
@@ -203,7 +212,7 @@ record Definitions(
   }
 
   boolean isEmpty() {
-    return parameters.isEmpty() && definitions.isEmpty() && models.isEmpty();
+    return parameters.isEmpty() && definitions.isEmpty() && models.isEmpty() && derived.isEmpty();
   }
 
   /** A parameter's value, spelt so that both a query and TOML can read it. */

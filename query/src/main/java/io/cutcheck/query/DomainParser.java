@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Token.Kind;
 import java.util.List;
+import java.util.Optional;
 
 /** Parses the part of a clause between {@code for} and its filter: {@code p in procs}. */
 final class DomainParser {
@@ -12,7 +13,7 @@ final class DomainParser {
 
   private static final String EXPECTED =
       "procs, procs(\"glob\"), pairs(procs), inflight, sent, received, events, history(p),"
-          + " keys(\"map\") or a map such as p.txn";
+          + " sends(p), receives(p), keys(\"map\") or a map such as p.txn";
 
   private final TokenCursor tokens;
   private final ReferenceParser references;
@@ -22,7 +23,14 @@ final class DomainParser {
     this.references = references;
   }
 
-  Domain domain() {
+  /**
+   * A domain.
+   *
+   * @param mailOf for {@code sends(s)} and {@code receives(s)}, that state
+   */
+  record Parsed(Domain domain, Optional<Expr.StateRef> mailOf) {}
+
+  Parsed domain() {
     int parentheses = tokens.open();
     Token first = newName();
     Token second = tokens.accept(",") ? newName() : null;
@@ -40,7 +48,8 @@ final class DomainParser {
       if (second != null) {
         tokens.takeForUnknown(second.text());
       }
-      return new Domain.Processes(first.text(), Glob.ALL, first.span());
+      return new Parsed(
+          new Domain.Processes(first.text(), Glob.ALL, first.span()), Optional.empty());
     }
     if (map && second != null) {
       throw second.error("a map gives only its keys; look each up, as in p.txn[k] for k in p.txn");
@@ -48,9 +57,28 @@ final class DomainParser {
     if ((!map && tokens.peek().is("pairs")) != (second != null)) {
       throw tokens.peek().error("two names go with pairs, as in \"for p, q in pairs(procs)\"");
     }
-    Domain domain = map ? keysOf(first) : second != null ? pairs(first, second) : builtIn(first);
+    Parsed domain =
+        !map && Lists.any(Mail.NAMES, tokens.peek()::is)
+            ? mail(first)
+            : new Parsed(
+                map ? keysOf(first) : second != null ? pairs(first, second) : builtIn(first),
+                Optional.empty());
     tokens.close(parentheses);
     return domain;
+  }
+
+  private Parsed mail(Token name) {
+    int start = tokens.position();
+    Token word = tokens.next();
+    tokens.expect("(");
+    Expr.StateRef state = references.state(word.text() + "() takes");
+    tokens.closeCall();
+    if (state.boundName().filter(name::is).isPresent() && !tokens.hasUnknownSince(start)) {
+      throw name.error("this name is needed for the state after it; bind another name");
+    }
+    MessageStage stage = word.is("sends") ? MessageStage.SENT : MessageStage.RECEIVED;
+    return new Parsed(
+        new Domain.MessageSet(name.text(), stage, tokens.since(start)), Optional.of(state));
   }
 
   private Domain keysOf(Token name) {

@@ -36,7 +36,9 @@ final class Expander {
 
   /** The built-in names that a suite's own definitions and parameters hide. */
   private static final List<String> HIDEABLE =
-      Lists.concat(TabularParser.NAMES, List.of(QueryMarks.TIMED, AtomParser.STAMPED));
+      Lists.concat(
+          Lists.concat(TabularParser.NAMES, Mail.NAMES),
+          List.of(QueryMarks.TIMED, AtomParser.STAMPED));
 
   /** Brackets and uses together. The parser has a lower limit for the brackets alone. */
   private static final int MOST_NESTING = 3 * Queries.MAX_DEPTH;
@@ -112,7 +114,9 @@ final class Expander {
   /** The same for a definition. */
   record Body(String text, SourceMap source, Set<String> arguments) {}
 
-  static Expansion expand(String query, Definitions definitions) {
+  /** These derived variables follow the query. */
+  static Expansion expand(
+      String query, Definitions definitions, List<DeriveTable.Expanded> derived) {
     Expander expander = new Expander(definitions, true);
     Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
     if (!definitions.isEmpty()) {
@@ -121,8 +125,10 @@ final class Expander {
       expander.writeQuery(new Stretch(tokens, 0, tokens.end(), frame, null));
       expander.models.forEach(
           (name, use) -> expander.append("\n" + definitions.expandedModels().get(name), use));
+      derived.forEach(
+          it -> expander.writeDerived(it, new Stretch(tokens, 0, tokens.end(), frame, null)));
     }
-    return expander.used.isEmpty() && expander.models.isEmpty()
+    return expander.used.isEmpty() && expander.models.isEmpty() && derived.isEmpty()
         ? new Expansion(query, new SourceMap(frame, definitions, List.of(), 0, Set.of()))
         : new Expansion(
             expander.text.toString(),
@@ -233,6 +239,33 @@ final class Expander {
     expander.write(new Stretch(definition.body(), 0, definition.body().end(), frame, scope));
     var source = new SourceMap(frame, definitions, expander.origins, expander.uses, expander.used);
     return new Body(expander.text.toString(), source, arguments);
+  }
+
+  /**
+   * It counts as a definition that is used where the query names it, or else by the whole query.
+   */
+  private void writeDerived(DeriveTable.Expanded derived, Stretch query) {
+    String name = derived.table().name();
+    Place use =
+        IntStream.range(0, query.to)
+            .filter(at -> query.tokens.at(at).text().equals(name))
+            .mapToObj(at -> query.place(at, at))
+            .findFirst()
+            .orElse(query.place(0, query.to - 1));
+    var tokens = new TokenCursor(Lexer.split(derived.text()));
+    var frame =
+        new Frame(
+            derived.text(),
+            new Span(0, derived.text().length()),
+            use,
+            DeriveTable.KEY + "." + name,
+            null);
+    var whole = new Stretch(tokens, 0, tokens.end(), frame, null);
+    text.append('\n');
+    for (int at = 0; at < tokens.end(); at++) {
+      writeGap(whole, at);
+      copy(whole, at);
+    }
   }
 
   /** All that follows the colon sees the names of a leading {@code for}. */

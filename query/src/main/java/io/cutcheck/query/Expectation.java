@@ -22,7 +22,7 @@ public enum Expectation {
           query.predicate() instanceof Tabular.NotLinearizable
               ? List.of(AVOIDABLE, HELD, SOMETIMES)
               : List.of(HELD, AVOIDABLE, SOMETIMES);
-      case HIGHEST, LOWEST -> List.of(MEASURED);
+      case HIGHEST, LOWEST, FINALLY -> List.of(MEASURED);
     };
   }
 

@@ -31,10 +31,26 @@ public final class Queries {
 
   /** Errors point into the text as it is written. */
   static Query parse(String written, Definitions definitions) {
+    return parse(written, definitions, List.of());
+  }
+
+  /** It gets the derived variables that it reads, and those that the other expressions do. */
+  static Query parse(String written, Definitions definitions, List<Expr> others) {
+    Query bare = parseWith(written, definitions, List.of());
+    List<DeriveTable.Expanded> derived =
+        definitions.derived().isEmpty()
+            ? List.of()
+            : DeriveTable.neededBy(
+                Lists.concat(List.of(bare.predicate()), others), definitions.derived());
+    return derived.isEmpty() ? bare : parseWith(written, definitions, derived);
+  }
+
+  private static Query parseWith(
+      String written, Definitions definitions, List<DeriveTable.Expanded> derived) {
     if (written.length() > MAX_LENGTH) {
       throw tooLong();
     }
-    Expander.Expansion expansion = Expander.expand(written, definitions);
+    Expander.Expansion expansion = Expander.expand(written, definitions, derived);
     try {
       TokenCursor tokens = new TokenCursor(Lexer.split(expansion.text()));
       Modality modality = modality(tokens);
@@ -42,9 +58,17 @@ public final class Queries {
       Expr predicate =
           tokens.position() == 0
               ? parser.tabular().forEach()
-              : modality.isPeak()
+              : modality.isMeasured()
                   ? parser.expression()
                   : parser.tabular().notLinearizable().orElseGet(parser::expression);
+      String rest =
+          expansion
+              .text()
+              .substring(
+                  tokens.peek().kind() == Token.Kind.END
+                      ? expansion.text().length()
+                      : tokens.peek().span().start());
+      List<DerivedVariable> variables = DeriveParser.all(tokens);
       if (tokens.peek().kind() != Token.Kind.END) {
         throw tokens.unexpected("an operator or the end of the query");
       }
@@ -59,7 +83,7 @@ public final class Queries {
           predicate,
           expansion.source(),
           contradictions,
-          parser.marks(),
+          parser.marks().with(Additions.of(modality, predicate, variables, rest)),
           new PreparedForms(expansion.text()));
     } catch (QueryError e) {
       throw expansion.source().locate(e);
@@ -86,7 +110,8 @@ public final class Queries {
       }
     }
     throw new QueryError(
-        "a query starts with \"possibly\" or \"definitely\", or with \"highest\" or \"lowest\"",
+        "a query starts with \"possibly\" or \"definitely\", or with \"highest\", \"lowest\" or"
+            + " \"finally\"",
         tokens.peek().span());
   }
 

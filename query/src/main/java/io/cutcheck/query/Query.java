@@ -28,6 +28,10 @@ public record Query(
     return prepared.get(IS_TABULAR, predicate);
   }
 
+  public Additions additions() {
+    return marks.additions();
+  }
+
   public String written() {
     return source.written();
   }
@@ -53,7 +57,7 @@ public record Query(
   }
 
   Query withBareMinAllowed() {
-    var lenient = new QueryMarks(marks.timed(), Optional.empty());
+    var lenient = new QueryMarks(marks.timed(), Optional.empty(), marks.additions());
     return new Query(text, modality, predicate, source, contradictions, lenient, prepared);
   }
 
@@ -62,7 +66,9 @@ public record Query(
     return new Query(text, newModality, newPredicate, source, contradictions, marks, prepared);
   }
 
-  /** For a peak: whether its expression has this value at some consistent cut. */
+  /**
+   * For a peak or a {@code finally}: whether its expression has this value at some consistent cut.
+   */
   public Query reaching(long value) {
     return compared(Relation.EQUAL, value);
   }

@@ -10,9 +10,14 @@ import java.util.Set;
  * @param timed the places of the boolean literals that stand for {@code timed}
  * @param minWithoutDefault the first {@code min} over the past that does not say what it is over
  *     nothing, which makes the query invalid
+ * @param additions what the run must be given before the query is asked
  */
-public record QueryMarks(Set<Span> timed, Optional<Span> minWithoutDefault) {
+public record QueryMarks(Set<Span> timed, Optional<Span> minWithoutDefault, Additions additions) {
   static final String TIMED = "timed";
+
+  QueryMarks with(Additions more) {
+    return new QueryMarks(timed, minWithoutDefault, more);
+  }
 
   /** The expression in which each {@code timed} has this value. */
   Expr withTimed(Expr expr, boolean value) {

@@ -56,7 +56,7 @@ public record Question(
 
   public Question {
     query = query.under(skew);
-    unset = Map.copyOf(unset);
+    unset = Map.copyOf(query.additions().declaredIn(unset));
     unseen = Set.copyOf(unseen);
   }
 

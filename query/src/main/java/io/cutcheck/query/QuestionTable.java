@@ -2,7 +2,6 @@ package io.cutcheck.query;
 
 import io.cutcheck.query.Toml.Table;
 import io.cutcheck.trace.ValueType;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +46,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
   /** It has no bound yet: see {@link #skew(Optional)}. */
   Question question(Definitions definitions) throws SuiteError {
     if (!keys.containsKey("query") && keys.keySet().stream().noneMatch(KEYS::contains)) {
-      String hint = SpellingHint.among(name, List.of("params", "define"));
+      String hint = SpellingHint.among(name, List.of("params", "define", DeriveTable.KEY));
       require(hint.isEmpty(), "has no query" + hint);
     }
     for (String key : keys.keySet()) {
@@ -61,6 +60,13 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     Query query;
     try {
       query = Queries.parse(string("query"), definitions);
+      if (!definitions.derived().isEmpty() && cause(query).orElse(null) instanceof Cause cause) {
+        query =
+            Queries.parse(
+                string("query"),
+                definitions,
+                Lists.flatMap(cause.readings(), it -> it.value().values()));
+      }
     } catch (QueryError e) {
       throw SuiteError.at(name, e, string("query"));
     }
@@ -140,7 +146,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
         SuiteReader.paths(
             name + ": fails_on", keys.getOrDefault("fails_on", List.of()), file.path());
     require(
-        failsOn.isEmpty() || !query.modality().isPeak(),
+        failsOn.isEmpty() || !query.modality().isMeasured(),
         "a peak never fails, so it can have no fails_on; ask \"possibly ... > limit\" as well");
     for (String key : List.of("description", "owner")) {
       require(
@@ -148,7 +154,7 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
     }
     List<String> leaders = strings(Consequences.KEY);
     require(
-        !keys.containsKey("cause") && leaders.isEmpty() || !query.modality().isPeak(),
+        !keys.containsKey("cause") && leaders.isEmpty() || !query.modality().isMeasured(),
         "a peak never fails, so it can have no cause and no follows_from");
     return new Question.Notes(
         string("description"), string("owner"), failsOn, cause(query), leaders);
@@ -193,9 +199,8 @@ record QuestionTable(String name, Map<String, Object> keys, FileSettings file) {
         "unset declares a map by one key with its type's zero, as in { txn = { t0 = \"\" } }";
     require(sample.size() == 1, advice);
     String key = sample.keySet().iterator().next();
-    boolean integer = key.matches("0|-?[1-9][0-9]{0,18}") && new BigInteger(key).bitLength() < 64;
-    return new UnsetType(
-        typeOfZero(sample.get(key), advice), integer ? ValueType.INTEGER : ValueType.STRING);
+
+    return new UnsetType(typeOfZero(sample.get(key), advice), UnsetType.ofKey(key));
   }
 
   private ValueType typeOfZero(Object zero, String advice) throws SuiteError {

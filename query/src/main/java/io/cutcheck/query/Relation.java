@@ -9,6 +9,17 @@ public enum Relation {
   GREATER,
   AT_LEAST;
 
+  /** The same with its sides exchanged. */
+  public Relation mirrored() {
+    return switch (this) {
+      case EQUAL, NOT_EQUAL -> this;
+      case LESS -> GREATER;
+      case AT_MOST -> AT_LEAST;
+      case GREATER -> LESS;
+      case AT_LEAST -> AT_MOST;
+    };
+  }
+
   /** The relation that holds exactly where this one does not. */
   public Relation opposite() {
     return switch (this) {

@@ -69,7 +69,10 @@ public final class SelfContradictions {
     List<String> all = new ArrayList<>(tokens(expr.span()));
     all.removeAll(List.of("(", ")"));
     int operator = Math.max(all.indexOf("=="), all.indexOf("!="));
-    return List.of(all.subList(0, operator), all.subList(operator + 1, all.size()));
+    // The one that stands for sends(s) or receives(s) is not written.
+    return operator < 0
+        ? List.of()
+        : List.of(all.subList(0, operator), all.subList(operator + 1, all.size()));
   }
 
   private void checkConjunction(Expr conjunction) {

@@ -49,6 +49,7 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
     toml.append(shared.definitions().isEmpty() ? "" : "[define]\n");
     shared.definitions().values().forEach(it -> set(toml, Toml.quote(it.title()), it.text()));
     shared.models().values().forEach(model -> toml.append(model.toToml()));
+    shared.derived().values().forEach(it -> toml.append(it.table().toToml()));
     questions.forEach(question -> write(question, toml));
     return toml.toString();
   }

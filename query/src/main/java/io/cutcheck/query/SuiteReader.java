@@ -33,6 +33,7 @@ public final class SuiteReader {
   private final IncludingFiles includers = new IncludingFiles();
   private final List<Definition> definitions = new ArrayList<>();
   private final List<ModelTable> models = new ArrayList<>();
+  private final List<DeriveTable> derived = new ArrayList<>();
 
   /**
    * For each file that was read, those that it includes, directly or not; null while it is open.
@@ -85,7 +86,11 @@ public final class SuiteReader {
     collect(toml, file, true);
     Definitions shared =
         Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced)
-            .withModels(models);
+            .withModels(models)
+            .withDerived(derived);
+    if (entries.containsKey(DeriveTable.KEY) && !derived.isEmpty()) {
+      throw new SuiteError("a question is named like the tables [derive.NAME]; rename it");
+    }
     if (entries.containsKey("params") && !shared.parameters().isEmpty()
         || entries.containsKey("define") && !definitions.isEmpty()) {
       throw new SuiteError("a question is named like the table [params] or [define]; rename it");
@@ -200,9 +205,12 @@ public final class SuiteReader {
             "unseen",
             "skew",
             "reproduce",
+            DeriveTable.KEY,
             ModelTable.KEY)) {
       if (top.containsKey(key)
-          && !(top.get(key) instanceof Table table && table.entries().containsKey("query"))) {
+          && !(top.get(key) instanceof Table table
+              && table.entries().containsKey("query")
+              && !(table.entries().get("query") instanceof Table))) {
         settings.put(key, top.remove(key));
       }
     }
@@ -241,6 +249,9 @@ public final class SuiteReader {
     }
     for (Map.Entry<String, Object> entry : table(ModelTable.KEY, settings).entrySet()) {
       models.add(ModelTable.read(entry.getKey(), entry.getValue()));
+    }
+    for (Map.Entry<String, Object> entry : table(DeriveTable.KEY, settings).entrySet()) {
+      derived.add(DeriveTable.read(entry.getKey(), entry.getValue()));
     }
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
     usual.skew().ifPresent(skew -> includers.add(file, below, skew));

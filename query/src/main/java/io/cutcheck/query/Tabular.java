@@ -21,6 +21,10 @@ public sealed interface Tabular extends Expr {
 
   /** What a row is. */
   enum RowKind {
+    /**
+     * Also what is no operation: the node of a {@code distinct}, or the values of a derived map's
+     * generator or of {@code select}.
+     */
     EDGE,
     WRITE,
     SWAP,
@@ -163,6 +167,45 @@ public sealed interface Tabular extends Expr {
     @Override
     public ForEach mapParts(UnaryOperator<Expr> change) {
       return new ForEach((Expr.Aggregate) change.apply(bindings), span);
+    }
+  }
+
+  /** An integer that is worked out from all that one generator yields. */
+  sealed interface Statistic extends Tabular {
+    Expr.Aggregate generator();
+
+    /** What is yielded: one value, or those of a tuple. */
+    List<Expr> values();
+
+    @Override
+    default List<Expr> parts() {
+      return List.of(generator());
+    }
+  }
+
+  /** {@code distinct(G)}. The row of its generator has one node. */
+  record Distinct(Expr.Aggregate generator, Span span) implements Statistic {
+    @Override
+    public List<Expr> values() {
+      return generator.body().children();
+    }
+
+    @Override
+    public Distinct mapParts(UnaryOperator<Expr> change) {
+      return new Distinct((Expr.Aggregate) change.apply(generator), span);
+    }
+  }
+
+  /** {@code percentile(Q, G)}. Its generator is kept as the {@code max} of what it yields. */
+  record Percentile(int percent, Expr.Aggregate generator, Span span) implements Statistic {
+    @Override
+    public List<Expr> values() {
+      return List.of(generator.body());
+    }
+
+    @Override
+    public Percentile mapParts(UnaryOperator<Expr> change) {
+      return new Percentile(percent, (Expr.Aggregate) change.apply(generator), span);
     }
   }
 

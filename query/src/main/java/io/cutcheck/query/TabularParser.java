@@ -6,12 +6,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Parses the {@link Tabular} forms. */
 final class TabularParser {
   /** A suite's own definitions and parameters hide these. */
   static final List<String> NAMES =
       List.of(
+          "distinct",
+          "percentile",
           "cycle",
           "reaches",
           "linearizable",
@@ -64,7 +67,9 @@ final class TabularParser {
   Expr call() {
     int start = tokens.position();
     Token function = tokens.next();
-    if (function.is("cycle")) {
+    if (function.is("distinct") || function.is("percentile")) {
+      return statistic(function, start);
+    } else if (function.is("cycle")) {
       return new Tabular.Graph(Optional.empty(), arguments(this::edge, EDGES), tokens.since(start));
     } else if (!function.is("reaches")) {
       throw function.error(
@@ -81,6 +86,63 @@ final class TabularParser {
     Tabular.Row ends = twoNodes();
     tokens.expect(",");
     return new Tabular.Graph(Optional.of(ends), generators(this::edge, EDGES), tokens.since(start));
+  }
+
+  private Expr statistic(Token function, int start) {
+    int open = tokens.position();
+    if (tokens.acceptUnknown()) {
+      return new Expr.IntegerLiteral(1, tokens.since(start));
+    }
+    if (function.is("distinct")) {
+      if (tokens.generatorAt(open) == TokenCursor.NONE) {
+        throw function.error("distinct() needs a \"for\", as in distinct(p.leader for p in procs)");
+      }
+      return new Tabular.Distinct(
+          generator(this::oneNode, "distinct((a, b) for ...)"), tokens.since(start));
+    }
+    String advice =
+        "write percentile(Q, (x for ...)), with Q from 1 to 100 and the generator in parentheses";
+    if (tokens.forInside(open) != TokenCursor.NONE || tokens.commasInside(open) != 1) {
+      throw function.error(advice);
+    }
+    tokens.expect("(");
+    Expr share = operators.expression();
+    long percent =
+        share instanceof Expr.IntegerLiteral it ? it.value() : tokens.hasUnknownSince(open) ? 1 : 0;
+    if (percent < 1 || percent > 100) {
+      throw new QueryError("this must be an integer literal from 1 to 100", share.span());
+    }
+    tokens.expect(",");
+    if (tokens.acceptUnknown()) {
+      tokens.closeCall();
+      return share;
+    }
+    int first = tokens.position();
+    int bracket = tokens.generatorAt(first);
+    if (bracket == TokenCursor.NONE) {
+      throw function.error(advice);
+    }
+    Expr.Aggregate values =
+        atoms.aggregate(Expr.Fold.MAX, first, first, bracket, operators::expression);
+    tokens.closeCall();
+    return new Tabular.Percentile((int) percent, values, tokens.since(start));
+  }
+
+  private Tabular.Row oneNode() {
+    int start = tokens.position();
+    return new Tabular.Row(
+        Tabular.RowKind.EDGE, List.of(node()), List.of(), List.of(), tokens.since(start));
+  }
+
+  /** A generator in parentheses, of values of any type or of flat tuples of those. */
+  Expr.Aggregate generatorOfValues(String expected) {
+    return generator(
+        () -> {
+          int start = tokens.position();
+          return new Tabular.Row(
+              Tabular.RowKind.EDGE, List.of(), node().values(), List.of(), tokens.since(start));
+        },
+        expected);
   }
 
   /** {@code not linearizable(...)}, if that comes next. Nothing may follow it. */
@@ -103,7 +165,7 @@ final class TabularParser {
     tokens.close(parentheses);
     Span span = tokens.since(start);
     List<Model> models = new ArrayList<>();
-    while (tokens.accept(ModelParser.KEYWORD)) {
+    while (!DeriveParser.isNext(tokens) && tokens.accept(ModelParser.KEYWORD)) {
       models.add(new ModelParser(tokens, operators).model());
     }
     return Optional.of(new Tabular.NotLinearizable(generators, List.copyOf(models), span));
@@ -148,6 +210,16 @@ final class TabularParser {
                   + " binding, write \"possibly any(... for ...)\"");
     }
     Expr body = operators.expression();
+    Mail.requireInCut(
+        body,
+        clauses.stream()
+            .map(Expr.Clause::domain)
+            .filter(
+                it ->
+                    !(it instanceof Expr.Domain.Processes
+                        || it instanceof Expr.Domain.ProcessPairs))
+            .flatMap(it -> it.names().stream())
+            .collect(Collectors.toSet()));
     Span whole = tokens.since(0);
     return new Tabular.ForEach(new Expr.Aggregate(Expr.Fold.ALL, body, clauses, whole), whole);
   }

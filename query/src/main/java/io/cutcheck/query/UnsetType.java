@@ -2,6 +2,7 @@ package io.cutcheck.query;
 
 import io.cutcheck.trace.ValueType;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Arrays;
 
 /**
@@ -13,6 +14,13 @@ import java.util.Arrays;
 public record UnsetType(ValueType value, ValueType key) {
   public static UnsetType plain(ValueType value) {
     return new UnsetType(value, null);
+  }
+
+  /** The type of the keys of a map whose sample has this one. */
+  static ValueType ofKey(String key) {
+    return key.matches("0|-?[1-9][0-9]{0,18}") && new BigInteger(key).bitLength() < Long.SIZE
+        ? ValueType.INTEGER
+        : ValueType.STRING;
   }
 
   /** As a suite declares it. */

@@ -24,6 +24,8 @@ final class UnusedDefinitions {
           new Form("any(true for _, __ in ", ")", OperatorParser::expression),
           new Form("any(", ")", OperatorParser::expression),
           new Form("cycle(", ")", OperatorParser::expression),
+          new Form("distinct(", ")", OperatorParser::expression),
+          new Form("distinct(", " for _ in procs)", OperatorParser::expression),
           new Form("cycle(", " for _ in procs)", OperatorParser::expression),
           new Form("reaches(", ", 0, ((0, 0) for _ in procs))", OperatorParser::expression),
           new Form("", "", UnusedDefinitions::wholeQuery),

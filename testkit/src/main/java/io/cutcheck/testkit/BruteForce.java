@@ -151,8 +151,11 @@ public final class BruteForce {
     return isConsistent(cut) && isTrue(query, cut);
   }
 
-  /** The value of a {@code highest} or a {@code lowest}. */
+  /** The value of a {@code highest}, a {@code lowest} or a {@code finally}. */
   public long peak(Query query) {
+    if (query.modality() == Modality.FINALLY) {
+      return evaluatorAt(events.fullCut()).value(query.predicate());
+    }
     LongStream values = cuts().stream().mapToLong(cut -> evaluatorAt(cut).value(query.predicate()));
     return (query.modality() == Modality.HIGHEST ? values.max() : values.min()).orElseThrow();
   }

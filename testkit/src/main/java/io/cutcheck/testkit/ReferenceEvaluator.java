@@ -187,6 +187,19 @@ final class ReferenceEvaluator {
         yield fold(e.fold(), scopes.stream().mapToLong(inner -> number(e.body(), inner)));
       }
       case Tabular.Graph e -> flag(hasPath(e, scope));
+      case Tabular.Distinct e ->
+          bindings(e.generator().clauses(), scope).stream()
+              .map(inner -> ends((Tabular.Row) e.generator().body(), inner))
+              .distinct()
+              .count();
+      case Tabular.Percentile e -> {
+        long[] sorted =
+            bindings(e.generator().clauses(), scope).stream()
+                .mapToLong(inner -> number(e.generator().body(), inner))
+                .sorted()
+                .toArray();
+        yield sorted.length == 0 ? 0L : sorted[Math.ceilDiv(e.percent() * sorted.length, 100) - 1];
+      }
       case Tabular e -> throw e.misplaced();
     };
   }

@@ -16,7 +16,11 @@ public final class MapVariable {
   public static final int ABSENT = -1;
 
   /** By key, its string code and, if it is one, its integer. */
-  record Keys(long[] codes, long[] integers, BitSet notIntegers) {}
+  record Keys(long[] codes, long[] integers, BitSet notIntegers, boolean areDeclaredStrings) {
+    Keys(long[] codes, long[] integers, BitSet notIntegers) {
+      this(codes, integers, notIntegers, false);
+    }
+  }
 
   /** The changes sorted by key: those of key {@code k} start at slot {@code firstOfKey[k]}. */
   private record KeyIndex(int[] firstOfKey, int[] changes) {}
@@ -62,9 +66,16 @@ public final class MapVariable {
     return type;
   }
 
-  /** Whether every key is the plain decimal text of a 64-bit integer. */
+  /** Whether it is a derived map whose keys are strings, whatever they spell. */
+  public boolean hasDeclaredStringKeys() {
+    return keys.areDeclaredStrings;
+  }
+
+  /**
+   * Whether every key is the plain decimal text of a 64-bit integer, and is not declared a string.
+   */
   public boolean hasIntegerKeys() {
-    return keys.notIntegers.isEmpty();
+    return keys.notIntegers.isEmpty() && !keys.areDeclaredStrings;
   }
 
   /** How many keys the map ever has, on any process; at least one. */

@@ -33,6 +33,7 @@ public final class Trace {
   private final List<String> warnings;
   private final long readingBytes;
   private final Optional<TickedOrder> ticked;
+  private final boolean hasAddedColumns;
   private TimestampRanks timestampRanks;
 
   Trace(
@@ -71,27 +72,74 @@ public final class Trace {
     this.warnings = List.copyOf(warnings);
     this.readingBytes = readingBytes;
     this.ticked = Optional.empty();
+    this.hasAddedColumns = false;
   }
 
-  private Trace(Trace plain, TickedOrder ticked) {
+  /** With the columns of {@link AddedColumns}. */
+  Trace(
+      Trace plain,
+      SortedMap<String, Variable> variables,
+      SortedMap<String, MapVariable> maps,
+      Strings strings) {
+    this(
+        plain,
+        plain.events,
+        plain.messages,
+        plain.order,
+        Collections.unmodifiableSortedMap(variables),
+        Collections.unmodifiableSortedMap(maps),
+        strings,
+        plain.ticked,
+        true);
+  }
+
+  private Trace(Trace plain, Events events, TickedOrder ticked) {
+    this(
+        plain,
+        events,
+        plain.messages.withEventCount(events.count()),
+        ticked.sorted(),
+        plain.variables,
+        plain.maps,
+        plain.strings,
+        Optional.of(ticked),
+        plain.hasAddedColumns);
+  }
+
+  private Trace(
+      Trace plain,
+      Events events,
+      Messages messages,
+      TopologicalSort.Sorted order,
+      SortedMap<String, Variable> variables,
+      SortedMap<String, MapVariable> maps,
+      Strings strings,
+      Optional<TickedOrder> ticked,
+      boolean hasAddedColumns) {
     this.processNames = plain.processNames;
-    this.events = plain.events.withProcess(ticked.ticks().count());
-    this.messages = plain.messages.withEventCount(events.count());
-    this.order = ticked.sorted();
-    this.variables = plain.variables;
+    this.events = events;
+    this.messages = messages;
+    this.order = order;
+    this.variables = variables;
     this.fields = plain.fields;
-    this.maps = plain.maps;
+    this.maps = maps;
     this.mapNames = plain.mapNames;
     this.labels = plain.labels;
     this.timestamps = plain.timestamps;
-    this.strings = plain.strings;
+    this.strings = strings;
     this.lineNumbers = plain.lineNumbers;
     this.sealed = plain.sealed;
     this.statedSkew = plain.statedSkew;
     this.digest = plain.digest;
     this.warnings = plain.warnings;
     this.readingBytes = plain.readingBytes;
-    this.ticked = Optional.of(ticked);
+    this.ticked = ticked;
+    this.hasAddedColumns = hasAddedColumns;
+  }
+
+  /** Whether it came from {@link AddedColumns}. */
+  public boolean hasAddedColumns() {
+    return hasAddedColumns;
   }
 
   /**
@@ -100,7 +148,8 @@ public final class Trace {
    * has no name, variables, labels or messages; its edges are in {@link #ticked}.
    */
   public Trace withSkew(BigDecimal skew) {
-    return new Trace(this, new TickedOrder(this, new ClockTicks(this, skew)));
+    var ticks = new TickedOrder(this, new ClockTicks(this, skew));
+    return new Trace(this, events.withProcess(ticks.ticks().count()), ticks);
   }
 
   /** The bound on clock skew in the run's manifest. It is no part of this trace's order. */

@@ -10,10 +10,14 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Proof;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** Checks what a verdict says of a {@code highest} or {@code lowest}, as claims about cuts. */
+/**
+ * Checks what a verdict says of a {@code highest}, {@code lowest} or {@code finally}, as claims
+ * about cuts.
+ */
 record PeakCheck(Verifier verifier, Question peak) {
   private static final String AT_LEAST = "at_least";
   private static final String AT_MOST = "at_most";
@@ -62,12 +66,28 @@ record PeakCheck(Verifier verifier, Question peak) {
   }
 
   Finding of(Verdict verdict, Optional<Proof> proof, List<Binding> hints) {
+    if (peak.query().modality() == Modality.FINALLY) {
+      return atTheEnd(verdict);
+    }
     if (verdict.outcome() instanceof Outcome.Measured it) {
       return limitOf(verdict, it.value())
           .map(limit -> measured(it, limit, proof, hints))
           .orElse(Finding.refused("it is measured, but has the bounds of an incomplete peak"));
     }
     return bounds(verdict, proof, hints);
+  }
+
+  private Finding atTheEnd(Verdict verdict) {
+    if (!(verdict.outcome() instanceof Outcome.Measured it) || hasBounds(verdict)) {
+      return Finding.refused("a \"finally\" has no bounds");
+    }
+    Finding reached = isTrueAt(peak.query().reaching(it.value()), it.witness(), List.of());
+    if (reached.level() != Finding.Level.IN_FULL) {
+      return about("that it is " + it.value(), reached);
+    }
+    return Arrays.equals(VerdictCheck.cutOf(it.witness(), verifier.run()), verifier.run().fullCut())
+        ? Finding.inFull("it is " + it.value() + " at the full cut")
+        : Finding.refused("its witness is not the full cut");
   }
 
   /**

@@ -13,6 +13,7 @@ import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.Fitter;
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
@@ -78,9 +79,18 @@ final class QueryValidator {
     if (claimsNothing && verdict.status() != Status.INVALID) {
       return Optional.empty();
     }
-    Fit fit = fitter.fit(question);
+    Verifier extended;
+    try {
+      extended = verifier.on(question);
+    } catch (QueryError error) {
+      return claimsNothing ? Optional.empty() : Optional.of(invalid(error));
+    } catch (OutOfSteps _) {
+      return Optional.empty();
+    }
+    Fit fit =
+        (extended.equals(verifier) ? fitter : new Fitter(extended.run().trace())).fit(question);
     if (claimsNothing) {
-      return fit.error().isPresent() || mayHaveInvalidOperations(question)
+      return fit.error().isPresent() || mayHaveInvalidOperations(question, extended)
           ? Optional.empty()
           : refusal("it is called invalid, but the query fits this run");
     }
@@ -143,7 +153,7 @@ final class QueryValidator {
     }
   }
 
-  private boolean mayHaveInvalidOperations(Question question) {
+  private static boolean mayHaveInvalidOperations(Question question, Verifier verifier) {
     return question.query().predicate() instanceof Tabular.NotLinearizable
         && !verifier.hasValidOperations(
             question, Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT));

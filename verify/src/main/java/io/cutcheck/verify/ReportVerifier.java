@@ -238,7 +238,8 @@ public record ReportVerifier(
 
   private static boolean lacksReplay(Verdict verdict) {
     return verdict.outcome().anyWitness().filter(it -> it.schedule().isEmpty()).isPresent()
-        && Queries.parse(verdict.expanded()).modality() != Modality.DEFINITELY;
+        && !List.of(Modality.DEFINITELY, Modality.FINALLY)
+            .contains(Queries.parse(verdict.expanded()).modality());
   }
 
   /** Before 4.0 a verdict did not say what its suite declares unset. */

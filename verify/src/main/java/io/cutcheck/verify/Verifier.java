@@ -63,6 +63,7 @@ public final class Verifier {
   private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
   private final long steps;
   private final long freeSteps;
+  private final DerivedRuns derived;
 
   /** What the checker found before publishing, and the proof with any gap written into it. */
   public record Certificate(Finding finding, Proof proof) {}
@@ -75,9 +76,20 @@ public final class Verifier {
     this.run = run;
     this.joins = new JoinChecker(run);
     this.steps = Math.min(steps, Long.MAX_VALUE / 8);
+    this.derived = new DerivedRuns(this, steps);
     this.freeSteps =
         Math.min(steps, CheckerLimits.FREE_STEPS)
             + CheckerLimits.FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
+  }
+
+  /**
+   * The checker for this run with the columns that the question adds.
+   *
+   * @throws QueryError if its derived variables make the question invalid
+   * @throws OutOfSteps if they are too much work
+   */
+  Verifier on(Question question) {
+    return derived.of(question);
   }
 
   /** Its view of the run, whose lookups others may share. */
@@ -94,7 +106,7 @@ public final class Verifier {
   public static boolean needsProof(Query query, Status status) {
     return status == Status.NEVER_HELD
         || status == Status.AVOIDABLE && query.judgesSchedules()
-        || status == Status.MEASURED
+        || status == Status.MEASURED && query.modality() != Modality.FINALLY
         || status == Status.HELD && query.modality() == Modality.DEFINITELY;
   }
 
@@ -185,11 +197,17 @@ public final class Verifier {
     List<Binding> hints;
     try {
       query = Queries.parse(verdict.expanded());
+      Verifier extended = on(Question.of(verdict.name(), query).withUnset(unset));
+      if (!extended.equals(this)) {
+        return extended.verify(verdict, withProofs, unset);
+      }
       proof = proofOf(verdict);
       hints =
           query.predicate() instanceof Tabular.ForEach form && verdict.status() == Status.AVOIDABLE
               ? PublishedBinding.read(verdict.details().get(BINDINGS), form, run)
               : hintsOf(verdict);
+    } catch (OutOfSteps _) {
+      return Finding.undecided("its derived variables are too much work for the checker");
     } catch (QueryError | IOException e) {
       return Finding.refused(e.getMessage().lines().findFirst().orElse("unreadable"));
     }
@@ -203,8 +221,9 @@ public final class Verifier {
       return Finding.refused("its schedule is missing");
     }
     boolean isOfPeak = verdict.status() == Status.MEASURED || !verdict.status().isDecided();
-    if (query.modality().isPeak() != isOfPeak) {
-      return Finding.refused("\"highest\" and \"lowest\" are measured, and no other query is");
+    if (query.modality().isMeasured() != isOfPeak) {
+      return Finding.refused(
+          "\"highest\", \"lowest\" and \"finally\" are measured, and no other query is");
     }
     var question = Question.of(verdict.name(), query).withUnset(unset).withSkew(verdict.skew());
     return isOfPeak

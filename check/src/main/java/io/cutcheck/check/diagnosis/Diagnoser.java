@@ -48,6 +48,7 @@ public final class Diagnoser {
   private static final long STEPS_AT_THE_END = 8 * STEPS;
 
   private final Trace trace;
+  private final CheckOptions given;
   private final CheckOptions options;
   private Checker checker;
   private JoinChecker evaluator;
@@ -60,6 +61,7 @@ public final class Diagnoser {
   public Diagnoser(Trace trace, Checker checker, CheckOptions options) {
     this.trace = trace;
     this.checker = checker;
+    this.given = options;
     this.options =
         options.withSafePoint(
             () -> {
@@ -90,6 +92,11 @@ public final class Diagnoser {
     startNanos = System.nanoTime();
     patient = withMargin;
     try {
+      Checker extended = checker.on(question, options.safePoint());
+      if (!extended.equals(checker)) {
+        return new Diagnoser(extended.trace(), extended, given)
+            .diagnose(question, status, withMargin);
+      }
       return findOut(UnsetKeys.resolved(question.on(trace), new Run(trace)), status, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));

@@ -4,6 +4,7 @@ import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.fit.RunSchema;
@@ -16,6 +17,9 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -149,6 +153,7 @@ final class CutInterpreter {
               .orElseThrow();
       case Expr.Aggregate it -> fold(it, scope);
       case Tabular.Graph it -> flag(hasPath(it, scope));
+      case Tabular.Statistic it -> statistic(it, scope);
       case Tabular it -> throw it.misplaced();
     };
   }
@@ -244,6 +249,27 @@ final class CutInterpreter {
         : aggregate.fold() == Expr.Fold.MIN
             ? values.getMin()
             : aggregate.fold() == Expr.Fold.MAX ? values.getMax() : values.getSum();
+  }
+
+  private long statistic(Tabular.Statistic statistic, Members scope) {
+    Collection<List<Object>> rows =
+        statistic instanceof Tabular.Distinct ? new HashSet<>() : new ArrayList<>();
+    anyBinding(
+        statistic.generator().clauses(),
+        scope,
+        inner -> {
+          if (rows.size() == EngineLimits.GENERATED_ROWS) {
+            throw new TooManyRows("its generator yields too many values");
+          }
+          rows.add(Lists.map(statistic.values(), it -> value(it, inner)));
+          return false;
+        });
+    return statistic instanceof Tabular.Percentile it && !rows.isEmpty()
+        ? rows.stream()
+            .mapToLong(row -> (Long) row.getFirst())
+            .sorted()
+            .toArray()[(int) Math.ceilDiv((long) it.percent() * rows.size(), 100) - 1]
+        : rows.size();
   }
 
   /** Shows each selected binding to the test, until it is true of one. */

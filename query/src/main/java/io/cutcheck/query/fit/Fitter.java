@@ -1,8 +1,11 @@
 package io.cutcheck.query.fit;
 
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -64,17 +67,29 @@ public final class Fitter {
       Query query, RunSchema schema, ClockSkew skew, Decider engine, SafePoint safePoint) {
     List<String> warnings = new ArrayList<>(query.contradictions().warnings());
     try {
-      ValueType type = query.modality().isPeak() ? ValueType.INTEGER : ValueType.BOOLEAN;
+      ValueType type = query.modality().isMeasured() ? ValueType.INTEGER : ValueType.BOOLEAN;
       new TypeChecker(schema, query.text()).require(query.predicate(), type, null);
       if (query.marks().minWithoutDefault().orElse(null) instanceof Span min) {
         throw new QueryError(NEEDS_DEFAULT, min);
       }
       MisnamedMaps.refuse(query, schema);
-      OverflowCheck.requireExact(query.predicate(), schema, columns);
+      OverflowCheck.requireExact(
+          query.predicate(), query.modality() == Modality.FINALLY, schema, columns);
       if (skewFault(skew).orElse(null) instanceof String fault) {
         throw new QueryError(fault, query.predicate().span());
       }
       warnings.addAll(QueryWarnings.about(query, schema, columns, engine, safePoint));
+      for (DerivedVariable derived : query.additions().derived()) {
+        for (Expr rule : derived.rules()) {
+          warnings.addAll(
+              QueryWarnings.about(
+                  query.asking(Modality.POSSIBLY, DerivedFit.atSomeEvent(rule)),
+                  schema,
+                  columns,
+                  engine,
+                  safePoint));
+        }
+      }
     } catch (QueryError e) {
       return new Fit(query, Optional.of(query.source().locate(e)), List.of());
     }
@@ -144,6 +159,9 @@ public final class Fitter {
   }
 
   private static boolean isOverAbsentKeys(Expr expr, RunSchema schema) {
+    if (expr instanceof Tabular.Statistic it) {
+      return Lists.any(it.generator().clauses(), clause -> schema.isAbsent(clause.domain()));
+    }
     return expr instanceof Expr.Aggregate it
         && !(it.body() instanceof Tabular.Row)
         && it.clauses().stream().anyMatch(clause -> schema.isAbsent(clause.domain()));

@@ -109,6 +109,7 @@ final class IntervalEvaluator {
       case Expr.SameState same -> reads.sameState(same, scope).negatedIf(same.negated());
       case Expr.SameMessage(String left, String right, boolean negated, _) ->
           ReadBounds.same(scope.find(left).subject, scope.find(right).subject).negatedIf(negated);
+      case Tabular.Statistic _ -> ValueBounds.ANY;
       case Expr.Ended _, Tabular _ -> ValueBounds.MAYBE;
       case Expr.Not not -> of(not.operand(), scope).not();
       case Expr.And and -> combine(and.operands(), scope, Math::min);

@@ -3,7 +3,10 @@ package io.cutcheck.query.fit;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
+import io.cutcheck.query.Mail;
 import io.cutcheck.query.QueryError;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
@@ -26,9 +29,12 @@ final class OverflowCheck {
   private final RunSchema schema;
   private final Trace trace;
   private final IntervalEvaluator reads;
+  private final boolean isAtOneCut;
+  private long mostMail = -1;
   private long termsLeft;
 
-  private OverflowCheck(RunSchema schema, ColumnBounds columns, long terms) {
+  private OverflowCheck(RunSchema schema, ColumnBounds columns, boolean isAtOneCut, long terms) {
+    this.isAtOneCut = isAtOneCut;
     this.schema = schema;
     this.trace = schema.trace();
     this.reads = new IntervalEvaluator(schema, columns, SafePoint.ON_INTERRUPT);
@@ -36,10 +42,15 @@ final class OverflowCheck {
   }
 
   static void requireExact(Expr predicate, RunSchema schema, ColumnBounds columns) {
+    requireExact(predicate, false, schema, columns);
+  }
+
+  static void requireExact(
+      Expr predicate, boolean isAtOneCut, RunSchema schema, ColumnBounds columns) {
     try {
-      new OverflowCheck(schema, columns, 0).bound(predicate, null);
+      new OverflowCheck(schema, columns, isAtOneCut, 0).bound(predicate, null);
     } catch (QueryError _) {
-      new OverflowCheck(schema, columns, MOST_TERMS).bound(predicate, null);
+      new OverflowCheck(schema, columns, isAtOneCut, MOST_TERMS).bound(predicate, null);
     }
   }
 
@@ -50,6 +61,7 @@ final class OverflowCheck {
       case Expr.Abs abs -> add(0, bound(abs.operand(), scope), expr);
       case Expr.Arithmetic arithmetic -> arithmetic(arithmetic, scope);
       case Expr.Aggregate aggregate -> loop(aggregate, 0, scope);
+      case Tabular.Statistic statistic -> statistic(statistic, scope);
       default -> {
         long greatest = 0;
         for (Expr child : expr.children()) {
@@ -63,6 +75,22 @@ final class OverflowCheck {
             : 0;
       }
     };
+  }
+
+  /** Over many cuts a statistic is decided as a sum, to which each member adds at most 100. */
+  private long statistic(Tabular.Statistic statistic, ScopedName scope) {
+    long values = bound(statistic.generator(), scope);
+    Span span = statistic.span();
+    boolean isDistinct = statistic instanceof Tabular.Distinct;
+    var sum =
+        new Expr.Aggregate(
+            Fold.SUM,
+            new Expr.IntegerLiteral(isDistinct ? 1 : 100, span),
+            statistic.generator().clauses(),
+            span);
+    // At one cut the members are listed, and no budget lists more than this.
+    long members = isAtOneCut ? Integer.MAX_VALUE : bound(sum, scope);
+    return isDistinct ? members : values;
   }
 
   private long arithmetic(Expr.Arithmetic term, ScopedName scope) {
@@ -97,11 +125,12 @@ final class OverflowCheck {
     }
     Expr.Clause clause = aggregate.clauses().get(index);
     boolean adds = aggregate.fold() == Fold.SUM || aggregate.fold() == Fold.COUNT;
-    long subjects = subjects(clause.domain());
+    boolean isMail = Mail.of(clause).isPresent();
+    long subjects = isMail ? mostMail() : subjects(clause.domain());
     long total = 0;
     for (long walked = 0; walked < subjects; ) {
       ScopedName scope = ScopedName.enter(clause.domain(), outer);
-      boolean singly = termsLeft > 0;
+      boolean singly = termsLeft > 0 && !isMail;
       long taken = singly ? 1 : subjects - walked;
       if (!singly || choose(scope, walked)) {
         clause.filter().ifPresent(filter -> bound(filter, scope));
@@ -114,6 +143,23 @@ final class OverflowCheck {
       walked += taken;
     }
     return total;
+  }
+
+  /** The most messages that one event sends, or receives. */
+  private long mostMail() {
+    if (mostMail < 0) {
+      mostMail = 0;
+      Messages messages = trace.messages();
+      for (int event = 0; event < trace.events().count(); event++) {
+        mostMail =
+            Math.max(
+                mostMail,
+                Math.max(
+                    messages.firstSent(event + 1) - messages.firstSent(event),
+                    messages.firstReceipt(event + 1) - messages.firstReceipt(event)));
+      }
+    }
+    return mostMail;
   }
 
   /** How many processes, pairs, messages or keys the domain may have. */

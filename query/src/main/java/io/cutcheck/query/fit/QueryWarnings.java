@@ -7,6 +7,7 @@ import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.Fold;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Lists;
+import io.cutcheck.query.Mail;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Relation;
@@ -198,8 +199,9 @@ final class QueryWarnings {
       if (clause.filter().orElse(null) instanceof Expr condition) {
         Guard filter = new Guard(condition, true, scope);
         visit(condition, place);
-        if (!absent) {
-          checkSelects(filter);
+        Optional<Expr> written = Mail.of(clause).map(Mail::filter).orElse(clause.filter());
+        if (!absent && written.isPresent()) {
+          checkSelects(new Guard(written.get(), true, scope));
         }
         place = place.within(List.of(filter), false);
       }

@@ -50,7 +50,7 @@ public final class RunSchema {
    */
   public ValueType typeOf(Expr expr, Function<String, Domain> domains) {
     return switch (expr) {
-      case Expr.IntegerLiteral _, Expr.MapSize _ -> INTEGER;
+      case Expr.IntegerLiteral _, Expr.MapSize _, Tabular.Statistic _ -> INTEGER;
       case Expr.Arithmetic _, Expr.Negate _, Expr.Abs _, Expr.Extreme _ -> INTEGER;
       case Expr.BooleanLiteral _, Expr.Not _, Expr.And _, Expr.Or _, Expr.Ended _ -> BOOLEAN;
       case Expr.Comparison _, Expr.InList _, Expr.HasKey _ -> BOOLEAN;

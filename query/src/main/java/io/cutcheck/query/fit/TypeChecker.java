@@ -62,6 +62,7 @@ final class TypeChecker {
       case Expr.InList list -> requireComparable(list.value(), list.literals(), scope);
       case Expr.Aggregate aggregate -> checkAggregate(aggregate, scope);
       case Tabular.Row row -> checkNodes(row, scope);
+      case Tabular.Statistic it -> check(it.generator(), scope);
       case Tabular.NotLinearizable form -> {
         requireOperands(form, BOOLEAN, scope);
         new OperationTypes(this).check(form);
@@ -77,6 +78,9 @@ final class TypeChecker {
   }
 
   private void checkNodes(Tabular.Row row, ScopedName scope) {
+    if (row.kind() == Tabular.RowKind.EDGE) {
+      row.values().forEach(value -> check(value, scope));
+    }
     for (Expr part : Lists.flatMap(row.nodes(), Tabular.NodeExpr::values)) {
       if (check(part, scope) == BOOLEAN) {
         throw new QueryError(
@@ -146,7 +150,7 @@ final class TypeChecker {
         expr instanceof Expr.KeyName key
             ? schema.trace().maps().get(scope.find(key.name()).map())
             : null;
-    if (map == null || map.hasIntegerKeys()) {
+    if (map == null || map.hasIntegerKeys() || map.hasDeclaredStringKeys()) {
       return "";
     }
     int odd =

@@ -76,7 +76,9 @@ public record CheckScope(JoinChecker joins, ClockSkew skew, Meter meter) {
 
   /** Whether the join rule can list its rows. */
   static boolean isJoinable(Expr.Aggregate generator) {
-    return generator.descendants().noneMatch(Tabular.Graph.class::isInstance)
+    return generator
+            .descendants()
+            .noneMatch(it -> it instanceof Tabular.Graph || it instanceof Tabular.Statistic)
         && UnboundNames.of(generator).isEmpty();
   }
 

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 public record GraphClaims(CutClaims plain, CheckScope scope, List<Binding> hints)
     implements CutClaims {
   @Override
-  public Optional<int[]> trueCut(Expr predicate, Optional<Derivation> steps) {
+  public Optional<int[]> trueCut(Expr written, Optional<Derivation> steps) {
+    Expr predicate = new PlainStatistics(scope.run()).in(written);
     if (!predicate.hasTabularForm()) {
       return plain.trueCut(predicate, steps.map(GraphClaims::rest));
     }
@@ -58,7 +59,8 @@ public record GraphClaims(CutClaims plain, CheckScope scope, List<Binding> hints
   }
 
   @Override
-  public Optional<int[]> trueCutOn(Schedule schedule, Expr predicate) {
+  public Optional<int[]> trueCutOn(Schedule schedule, Expr written) {
+    Expr predicate = new PlainStatistics(scope.run()).in(written);
     Expr left = simplified(predicate, Optional.empty(), new ArrayList<>());
     return left.hasTabularForm()
         ? new FalseCuts(scope, left, List.of()).trueCutOn(schedule)
@@ -66,8 +68,9 @@ public record GraphClaims(CutClaims plain, CheckScope scope, List<Binding> hints
   }
 
   @Override
-  public boolean isUnavoidable(Expr predicate, Derivation steps) {
+  public boolean isUnavoidable(Expr written, Derivation steps) {
     Run run = scope.run();
+    Expr predicate = new PlainStatistics(run).in(written);
     if (!predicate.hasTabularForm()) {
       return plain.isUnavoidable(predicate, rest(steps));
     }

@@ -91,7 +91,9 @@ public final class MapChanges {
   public boolean hasIntegerKeys() {
     Boolean known = hasIntegerKeys;
     if (known == null) {
-      known = IntStream.range(0, keyCount()).allMatch(this::isInteger);
+      known =
+          !columns.hasDeclaredStringKeys()
+              && IntStream.range(0, keyCount()).allMatch(this::isInteger);
       // A query was fitted to the run by the trace's answer.
       IndexAudit.require(known == columns.hasIntegerKeys(), columns.name());
       hasIntegerKeys = known;

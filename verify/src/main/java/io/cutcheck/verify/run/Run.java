@@ -81,6 +81,11 @@ public final class Run {
     }
   }
 
+  /** Only for giving it further columns, and for fitting a query. */
+  public Trace trace() {
+    return trace;
+  }
+
   public List<String> names() {
     return trace.processNames();
   }

@@ -32,7 +32,7 @@ final class AggregateCompiler {
       for (String text : clause.domain().names()) {
         var name = new LoopName(text, clause.domain());
         names.add(name);
-        unbound.put(name, new DomainScan(clause.domain(), beforeClause));
+        unbound.put(name, new DomainScan(clause, beforeClause));
         compiler = compiler.with(name);
       }
       if (clause.domain() instanceof Domain.ProcessPairs) {

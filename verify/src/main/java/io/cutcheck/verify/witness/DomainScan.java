@@ -1,14 +1,17 @@
 package io.cutcheck.verify.witness;
 
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Expr.Domain;
 import io.cutcheck.query.Expr.MessageStage;
 import io.cutcheck.query.Glob;
+import io.cutcheck.query.Mail;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -25,6 +28,7 @@ final class DomainScan {
   private final Run run;
   private final int[] cut;
   private final Domain domain;
+  private final boolean isMail;
 
   /** Null, unless the members are keys of a map that has some. */
   private final MapChanges map;
@@ -35,13 +39,21 @@ final class DomainScan {
   private int replayedProcess = -1;
   private int replayedEnd;
 
-  DomainScan(Domain domain, ExprCompiler outer) {
+  /** For {@code sends(s)} and {@code receives(s)}, only the messages of that event are tried. */
+  DomainScan(Expr.Clause clause, ExprCompiler outer) {
+    Optional<Mail> mail = Mail.of(clause);
+    this.isMail = mail.isPresent();
     this.meter = outer.meter();
     this.run = outer.run();
     this.cut = outer.cut();
-    this.domain = domain;
+    this.domain = clause.domain();
     map = domain instanceof Domain.PresentKeys it ? run.map(it.map().map()).orElse(null) : null;
-    CompiledExpr state = domain.source().map(outer::state).orElse(CompiledExpr.constant(0));
+    CompiledExpr state =
+        domain
+            .source()
+            .or(() -> mail.map(Mail::state))
+            .map(outer::state)
+            .orElse(CompiledExpr.constant(0));
     source = map == null ? state : state.forMap(map, null);
     processes =
         run.matching(
@@ -60,6 +72,7 @@ final class DomainScan {
           anyProcess(process -> test.test(stateAtCut(process)));
       case Domain.EventStates _ -> anyProcess(process -> anyState(1, stateAtCut(process), test));
       case Domain.StateHistory _ -> anyState(0, source.value(), test);
+      case Domain.MessageSet it when isMail -> anyOfEvent(source.value(), it.stage(), test);
       case Domain.MessageSet it -> anyProcess(process -> anyMessage(process, it.stage(), test));
       case Domain.PresentKeys _ -> map != null && anyKey(source.value(), test);
       case Domain.AllKeys it ->
@@ -98,6 +111,22 @@ final class DomainScan {
   private static boolean anyState(int first, long last, LongPredicate test) {
     for (long state = PackedState.of(PackedState.process(last), first); state <= last; state++) {
       if (test.test(state)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean anyOfEvent(long state, MessageStage stage, LongPredicate test) {
+    if (PackedState.number(state) == 0
+        || PackedState.number(state) > cut[PackedState.process(state)]) {
+      return false;
+    }
+    int event = PackedState.eventOf(state, run);
+    boolean isSent = stage == MessageStage.SENT;
+    int end = isSent ? run.firstSent(event + 1) : run.firstReceipts()[event + 1];
+    for (int at = isSent ? run.firstSent(event) : run.firstReceipts()[event]; at < end; at++) {
+      if (test.test(isSent ? at : run.received(at))) {
         return true;
       }
     }

@@ -105,6 +105,7 @@ record ExprCompiler(
       case Expr.Extreme it -> extreme(it.greatest() ? Math::max : Math::min, it.operands());
       case Expr.Aggregate it -> aggregate(it);
       case Tabular.Graph it -> new GraphEvaluator(it, this).compile();
+      case Tabular.Statistic it -> new StatisticEvaluator(it, this).compiled();
       case Tabular it -> throw it.misplaced();
     };
   }

@@ -117,7 +117,10 @@ final class MemberSelector {
 
   /** Binds the name to each selected member in turn, until the action says that it is done. */
   void forEachSelected(BooleanSupplier action) {
-    LongList source = LongArrayList.toList(sourceNames.stream().mapToLong(it -> it.member));
+    LongList source = new LongArrayList(sourceNames.size());
+    for (LoopName outer : sourceNames) {
+      source.add(outer.member);
+    }
     if (!source.equals(lastSource)) {
       lastSource = source;
       table = null;

@@ -1,5 +1,6 @@
 package io.cutcheck.view.diagram;
 
+import io.cutcheck.check.Checker;
 import io.cutcheck.check.Reason;
 import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
@@ -7,6 +8,7 @@ import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.LogLines;
@@ -46,8 +48,12 @@ public final class SpaceTimeDiagram {
   }
 
   /** The verdict must be the question's, on this trace. */
-  public static SpaceTimeDiagram of(Trace trace, Question question, Verdict verdict) {
+  public static SpaceTimeDiagram of(Trace logged, Question question, Verdict verdict) {
     Query query = Queries.parse(verdict.expanded()).under(verdict.skew());
+    Trace trace =
+        verdict.status().isDecided() && !query.additions().derived().isEmpty()
+            ? new Checker(logged).on(question.withQuery(query), SafePoint.ON_INTERRUPT).trace()
+            : logged;
     Outcome outcome = verdict.outcome();
     if (outcome instanceof Outcome.Measured(String method, long value, Outcome.Witness witness)) {
       query = query.reaching(value);

@@ -8,7 +8,7 @@ import java.util.Locale;
 /**
  * How one peak varies over the runs in which it was measured. Each figure is some run's value.
  *
- * @param of "highest" or "lowest"
+ * @param of "highest", "lowest" or "finally", of which the highest counts as the worst
  * @param worst the runs that went furthest, the worst first
  */
 public record PeakSpread(
@@ -41,7 +41,7 @@ public record PeakSpread(
         percentile(sorted, 90),
         sorted[sorted.length - 1],
         values.stream()
-            .sorted(modality == Modality.HIGHEST ? ascending.reversed() : ascending)
+            .sorted(modality == Modality.LOWEST ? ascending : ascending.reversed())
             .limit(Math.min(mostNames, MOST_WORST))
             .toList());
   }

@@ -1,7 +1,7 @@
 // Highlighting and completion for queries. Only the node parses one, so these read just tokens.
 import { StreamLanguage } from '@codemirror/language';
 
-const KEYWORDS = 'possibly definitely highest lowest and or not if else for in true false ended'.split(' ');
+const KEYWORDS = 'possibly definitely highest lowest finally and or not if else for in true false ended'.split(' ');
 const FUNCTIONS = ('all any count sum min max abs len name proc src dst lost prev sender receiver deliveries'
   + ' seq label ts before cycle reaches linearizable write swap read ensure differs append enqueue dequeue').split(' ');
 const MESSAGE_DOMAINS = ['inflight', 'sent', 'received'];

@@ -13,7 +13,7 @@ const colour = (element, name) => () => getComputedStyle(element.querySelector(n
 const percent = (part, whole) => (whole ? (100 * part) / whole : null);
 const percentTick = (tick) => `${Number(tick.toPrecision(3))}%`;
 const withZero = (_, least, most) => [Math.min(0, least * 1.1), Math.max(0, most * 1.1) || 1];
-const worst = ({ peak }) => (peak ? peak[peak.of === 'highest' ? 'max' : 'min'] : null);
+const worst = ({ peak }) => (peak ? peak[peak.of === 'lowest' ? 'min' : 'max'] : null);
 
 /** What is plotted of a query's results in one batch: a line for each of `values`, the first in bold. */
 const FAILURES = {

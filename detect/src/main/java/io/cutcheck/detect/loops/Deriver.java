@@ -1,0 +1,157 @@
+package io.cutcheck.detect.loops;
+
+import io.cutcheck.query.Additions;
+import io.cutcheck.query.DerivedVariable;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.Span;
+import io.cutcheck.query.fit.DerivedFit;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.trace.AddedColumn;
+import io.cutcheck.trace.AddedColumns;
+import io.cutcheck.trace.Field;
+import io.cutcheck.trace.HybridTable;
+import io.cutcheck.trace.MapVariable;
+import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.ValueType;
+import io.cutcheck.trace.Variable;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Computes a question's {@link Additions}: all its derived variables in one pass over each log, and
+ * the maps of values.
+ */
+public final class Deriver {
+  private static final int STEPS_PER_PART = 2;
+
+  /** One variable. Each event is a step of every rule in turn, after which all settle. */
+  interface Rule {
+    void compile(DerivedVariable variable, ValueCompiler compiler, Slot event);
+
+    void start(int process);
+
+    void step(int process, int state);
+
+    void settle();
+  }
+
+  private Deriver() {}
+
+  /**
+   * The derived variables must {@linkplain DerivedFit fit} the run. May throw {@link OutOfSteps}
+   * and {@link TooManyValues}.
+   *
+   * @throws QueryError if a value leaves 64 bits
+   */
+  public static void derive(Question question, AddedColumns added, Meter meter) {
+    Trace trace = added.trace();
+    List<DerivedVariable> variables = question.query().additions().derived();
+    var compiler =
+        new ValueCompiler(
+            trace, DerivedFit.schemaOf(question, trace), added.strings(), null, meter);
+    Rule[] rules = variables.stream().map(it -> declare(it, added, compiler)).toArray(Rule[]::new);
+    var event = new Slot(DerivedVariable.EVENT, DerivedVariable.events(new Span(0, 0)), null);
+    for (int at = 0; at < rules.length; at++) {
+      rules[at].compile(variables.get(at), compiler, event);
+    }
+    long steps =
+        STEPS_PER_PART
+            * variables.stream()
+                .flatMap(it -> it.rules().stream())
+                .flatMap(Expr::descendants)
+                .count();
+    for (int process = 0; process < trace.processNames().size(); process++) {
+      for (Rule rule : rules) {
+        rule.start(process);
+      }
+      for (int state = 1; state <= trace.events().countOf(process); state++) {
+        meter.charge(steps);
+        event.member = Slot.state(process, state);
+        for (int at = 0; at < rules.length; at++) {
+          try {
+            rules[at].step(process, state);
+          } catch (ArithmeticException _) {
+            throw DerivedFit.overflow(question.query(), variables.get(at), trace, process, state);
+          }
+        }
+        for (Rule rule : rules) {
+          rule.settle();
+        }
+      }
+    }
+  }
+
+  private static Rule declare(
+      DerivedVariable variable, AddedColumns added, ValueCompiler compiler) {
+    AddedColumn column = added.add(variable.name(), variable.type().value(), variable.type().key());
+    if (variable.type().hasKeys()) {
+      var map = new DerivedMap(column, variable.type(), added.strings(), compiler.meter);
+      compiler.maps.put(variable.name(), map);
+      return map;
+    }
+    var scalar = new DerivedScalar(column);
+    compiler.scalars.put(variable.name(), scalar);
+    return scalar;
+  }
+
+  /**
+   * Gives the first process, from its start, each map of values. A column that the run lacks gets
+   * none.
+   */
+  public static void listValues(Additions additions, AddedColumns added) {
+    Trace trace = added.trace();
+    int processes = trace.processNames().size();
+    additions
+        .counted()
+        .forEach(
+            (name, read) -> {
+              switch (read) {
+                case Expr.VariableOf it -> {
+                  if (trace.variables().get(it.variable()) instanceof Variable all) {
+                    list(added, name, all.type(), all.first(processes), all::value);
+                  }
+                }
+                case Expr.FieldOf it -> {
+                  if (trace.fields().get(it.field()) instanceof Field all) {
+                    list(added, name, all.type(), all.size(), all::value);
+                  }
+                }
+                case Expr.MapEntry it -> {
+                  if (trace.maps().get(it.map().map()) instanceof MapVariable all) {
+                    list(added, name, all.type(), all.changeCount(), all::value);
+                  }
+                }
+                case Expr.StateProperty _ ->
+                    list(
+                        added,
+                        name,
+                        ValueType.STRING,
+                        trace.events().count(),
+                        trace.labels()::codeOf);
+                default ->
+                    list(
+                        added,
+                        name,
+                        ValueType.STRING,
+                        processes,
+                        process -> added.strings().add(trace.processNames().get(process)));
+              }
+            });
+  }
+
+  private static void list(
+      AddedColumns added, String name, ValueType type, int count, IntToLongFunction values) {
+    if (type == ValueType.BOOLEAN) {
+      return;
+    }
+    AddedColumn column = added.add(name, ValueType.BOOLEAN, type);
+    var seen = new HybridTable();
+    for (int at = -1; at < count; at++) {
+      long value = at < 0 ? 0 : values.applyAsLong(at);
+      if (seen.intern(value, column.size()) == column.size()) {
+        column.put(0, 0, value, 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.cutcheck.verify;
+
+import io.cutcheck.query.Additions;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.fit.DerivedFit;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.SafePoint;
+import io.cutcheck.trace.AddedColumns;
+import io.cutcheck.verify.derive.DerivedColumns;
+import io.cutcheck.verify.limits.MeteredCache;
+import io.cutcheck.verify.run.Run;
+
+/**
+ * The checker for a run with the columns that a question adds, which it has computed itself. Safe
+ * to share between threads.
+ */
+final class DerivedRuns {
+  /** What the engine may take for derived variables, the checker may take so many times. */
+  private static final int MARGIN = 2;
+
+  private final Verifier logged;
+  private final long steps;
+  private final MeteredCache<Object, Verifier> latest = new MeteredCache<>(2);
+
+  DerivedRuns(Verifier logged, long steps) {
+    this.logged = logged;
+    this.steps = steps;
+  }
+
+  /**
+   * @throws QueryError if its derived variables make the question invalid
+   * @throws OutOfSteps if they are too much work
+   */
+  Verifier of(Question question) {
+    return question.query().additions().isEmpty() || logged.run().trace().hasAddedColumns()
+        ? logged
+        : latest.get(
+            Additions.keyOf(question),
+            Meter.unlimited(),
+            _ -> new Verifier(extended(question), steps));
+  }
+
+  private Run extended(Question question) {
+    Run run = logged.run();
+    Additions additions = question.query().additions();
+    if (!additions.derived().isEmpty()) {
+      DerivedFit.require(question, run.trace());
+      var added = new AddedColumns(run.trace());
+      try {
+        DerivedColumns.derive(
+            run,
+            question,
+            added,
+            Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT));
+      } catch (ArithmeticException _) {
+        throw DerivedFit.overflow(question.query());
+      }
+      run = Run.audited(added.build());
+    }
+    if (additions.counted().isEmpty()) {
+      return run;
+    }
+    var values = new AddedColumns(run.trace());
+    DerivedColumns.listValues(run, additions, values);
+    return Run.audited(values.build());
+  }
+}

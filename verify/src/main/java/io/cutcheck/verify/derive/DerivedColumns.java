@@ -1,0 +1,221 @@
+package io.cutcheck.verify.derive;
+
+import io.cutcheck.query.Additions;
+import io.cutcheck.query.DerivedVariable;
+import io.cutcheck.query.Expr;
+import io.cutcheck.query.Question;
+import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.trace.AddedColumn;
+import io.cutcheck.trace.AddedColumns;
+import io.cutcheck.trace.ValueType;
+import io.cutcheck.verify.run.MapChanges;
+import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** Computes a question's {@link Additions} without the engine. */
+public final class DerivedColumns {
+  private static final int MOST_CHANGES = 1 << 26;
+
+  private final LogReplay replay;
+  private final RuleCompiler compiler;
+  private final List<Runnable> starts = new ArrayList<>();
+  private final List<Runnable> steps = new ArrayList<>();
+
+  private DerivedColumns(Run run, Question question, AddedColumns added, Meter meter) {
+    replay = new LogReplay(run, question.unset());
+    compiler = new RuleCompiler(replay, added.strings(), meter, Map.of());
+  }
+
+  /**
+   * The derived variables must fit the run.
+   *
+   * @throws ArithmeticException if a value leaves 64 bits
+   * @throws OutOfSteps if the meter runs out first
+   */
+  public static void derive(Run run, Question question, AddedColumns added, Meter meter) {
+    run.auditOrder();
+    var columns = new DerivedColumns(run, question, added, meter);
+    List<DerivedVariable> variables = question.query().additions().derived();
+    variables.forEach(it -> columns.replay.declare(it.name(), it.type()));
+    for (DerivedVariable variable : variables) {
+      AddedColumn column =
+          added.add(variable.name(), variable.type().value(), variable.type().key());
+      if (variable.step().isPresent()) {
+        columns.addPlain(variable, column);
+      } else {
+        columns.addMap(variable, column);
+      }
+    }
+    Runnable[] steps = columns.steps.toArray(Runnable[]::new);
+    columns.replay.run(
+        () -> columns.starts.forEach(Runnable::run),
+        () -> {
+          meter.poll(steps.length);
+          for (Runnable step : steps) {
+            step.run();
+          }
+        });
+  }
+
+  private void addPlain(DerivedVariable variable, AddedColumn column) {
+    ReplayedValue value = replay.named(variable.name());
+    long initial = compiler.number(variable.initial()).getAsLong();
+    LongSupplier step = compiler.number(variable.step().orElseThrow());
+    starts.add(
+        () -> {
+          value.reset(initial);
+          column.assign(replay.process, 0, initial);
+        });
+    steps.add(
+        () -> {
+          value.after = step.getAsLong();
+          if (value.after != value.before) {
+            column.assign(replay.process, replay.state, value.after);
+          }
+        });
+  }
+
+  private void addMap(DerivedVariable variable, AddedColumn column) {
+    ReplayedValue map = replay.named(variable.name());
+    var lost = new LongLinkedOpenHashSet();
+    var taken = new Long2LongLinkedOpenHashMap();
+    BooleanSupplier removing =
+        rows(
+            variable.remove(),
+            map,
+            (key, _) ->
+                () -> {
+                  lost.add(key.getAsLong());
+                  return false;
+                });
+    BooleanSupplier putting =
+        rows(
+            variable.put(),
+            map,
+            (key, value) ->
+                () -> {
+                  long at = key.getAsLong();
+                  long offered = value.getAsLong();
+                  taken.put(
+                      at,
+                      taken.containsKey(at)
+                          ? greater(taken.get(at), offered, map.isText)
+                          : offered);
+                  return false;
+                });
+    steps.add(
+        () -> {
+          removing.getAsBoolean();
+          putting.getAsBoolean();
+          while (!lost.isEmpty()) {
+            long key = lost.removeFirstLong();
+            if (map.entriesBefore.containsKey(key) && !taken.containsKey(key)) {
+              map.change(key, 0, true);
+              column.remove(replay.process, replay.state, key);
+            }
+          }
+          while (!taken.isEmpty()) {
+            long key = taken.firstLongKey();
+            long value = taken.removeFirstLong();
+            if (map.entriesBefore.getOrDefault(key, ~value) != value) {
+              map.change(key, value, false);
+              column.put(replay.process, replay.state, key, value);
+            }
+          }
+          if (column.size() > MOST_CHANGES) {
+            compiler.meter().allowOnly(0);
+          }
+        });
+  }
+
+  /** The action is given a row's key and its last value. */
+  private BooleanSupplier rows(
+      Optional<Expr.Aggregate> generator,
+      ReplayedValue map,
+      BiFunction<LongSupplier, LongSupplier, BooleanSupplier> action) {
+    if (generator.isEmpty()) {
+      return () -> false;
+    }
+    List<Expr> row = generator.get().body().children();
+    return compiler.loops(
+        generator.get().clauses(),
+        inner ->
+            action.apply(
+                map.hasTextKeys ? inner.text(row.getFirst()) : inner.number(row.getFirst()),
+                inner.number(row.getLast())));
+  }
+
+  private long greater(long one, long other, boolean areTexts) {
+    if (!areTexts) {
+      return Math.max(one, other);
+    }
+    String a = compiler.strings().get(one);
+    String b = compiler.strings().get(other);
+    int at = 0;
+    while (at < Math.min(a.length(), b.length()) && a.codePointAt(at) == b.codePointAt(at)) {
+      at += Character.charCount(a.codePointAt(at));
+    }
+    return at == b.length() || at < a.length() && a.codePointAt(at) > b.codePointAt(at)
+        ? one
+        : other;
+  }
+
+  /**
+   * For each column that a {@code distinct} counts and that the run has: its values and its zero,
+   * as keys of the first process.
+   */
+  public static void listValues(Run run, Additions additions, AddedColumns added) {
+    for (Map.Entry<String, Expr> entry : additions.counted().entrySet()) {
+      LongSet values = new LongOpenHashSet(new long[] {0});
+      Optional<ValueType> type = Optional.of(ValueType.STRING);
+      switch (entry.getValue()) {
+        case Expr.VariableOf it -> {
+          type = run.variableType(it.variable());
+          run.variable(it.variable())
+              .ifPresent(
+                  all ->
+                      IntStream.range(0, all.first(run.processes()))
+                          .mapToLong(all::value)
+                          .forEach(values::add));
+        }
+        case Expr.FieldOf it -> {
+          type = run.fieldType(it.field());
+          IntStream.range(0, run.messages()).mapToLong(run.field(it.field())).forEach(values::add);
+        }
+        case Expr.MapEntry it -> {
+          type = run.map(it.map().map()).map(MapChanges::type);
+          run.map(it.map().map())
+              .ifPresent(
+                  all ->
+                      IntStream.range(0, all.first(run.processes()))
+                          .mapToLong(all::value)
+                          .forEach(values::add));
+        }
+        case Expr.StateProperty _ ->
+            IntStream.range(0, run.events()).mapToLong(run::label).forEach(values::add);
+        default ->
+            run.names()
+                .forEach(
+                    name ->
+                        values.add(
+                            run.code(name) >= 0 ? run.code(name) : added.strings().add(name)));
+      }
+      if (type.filter(it -> it != ValueType.BOOLEAN).isPresent()) {
+        AddedColumn column = added.add(entry.getKey(), ValueType.BOOLEAN, type.get());
+        values.forEach(value -> column.put(0, 0, value, 1));
+      }
+    }
+  }
+}
