@@ -52,9 +52,12 @@ public final class BruteForce {
     this(trace, skew, Map.of());
   }
 
-  /** With the question's skew, and the types that it gives to names that the run lacks. */
+  /**
+   * With the question's skew and derived variables, and the types that it gives to names that the
+   * run lacks.
+   */
   public BruteForce(Trace trace, Question question) {
-    this(trace, question.skew(), question.unset());
+    this(ReferenceDerivation.of(trace, question), question.skew(), question.unset());
   }
 
   private BruteForce(Trace trace, ClockSkew skew, Map<String, UnsetType> unset) {
