@@ -33,6 +33,8 @@ class WindowBugsTest {
           "WindowEvents",
           "TermEncoding",
           "Gates",
+          "FirstCases",
+          "PairProbes",
           "WeightedLiterals",
           "BoundReplay",
           "UnitPropagation");

@@ -12,7 +12,6 @@ import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.scan.JoinResult;
-import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.loops.FullCut;
 import io.cutcheck.detect.normal.Statistics;
 import io.cutcheck.detect.order.EventOrder;
@@ -20,6 +19,7 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Plan;
 import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.plan.RuleEntry;
+import io.cutcheck.detect.plan.SymbolicGoal.Climb;
 import io.cutcheck.detect.rules.RuleTable;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.PartSearch;
@@ -139,7 +139,9 @@ public final class Detector {
     if (query.predicate().hasTabularForm()) {
       return new Ascent(decide(query, budget, workers), Optional.empty());
     }
-    Plan plan = planner.plan(query, true, budget.planning());
+    Climb climb =
+        windowsToCome && budget.forWindows() > 0 ? Climb.BEFORE_WINDOWS : Climb.BEFORE_SEARCH;
+    Plan plan = planner.plan(query, climb, budget.planning());
     if (windowsToCome && suitsWindows(plan, budget)) {
       if (!(plan.conclusion() instanceof Conclusion.Open open) || isWide(open)) {
         return Ascent.LEFT_TO_WINDOWS;
@@ -195,8 +197,7 @@ public final class Detector {
   }
 
   private boolean isWide(Conclusion.Open open) {
-    return Subformulas.processesOf(open.formula(), trace).cardinality()
-        > EngineLimits.PROCESSES_FOR_SEARCH_FIRST;
+    return Subformulas.isWide(open.formula(), trace);
   }
 
   private Decision byWindowsAndSearch(Query query, Plan plan, Budget budget, Workers workers) {

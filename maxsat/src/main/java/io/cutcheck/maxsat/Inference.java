@@ -15,10 +15,18 @@ public sealed interface Inference {
   record Core(int[] members, long weight) implements Inference {}
 
   /**
-   * By unit propagation, no two of these members are true. Each gives up the weight to a new
-   * variable, which says that one of them is.
+   * By the {@link Exclusions}, no two of the members at these places of the objective are true.
+   * Each gives up the weight to a new variable, which says that one of them is.
    */
-  record Clique(int[] members, long weight) implements Inference {}
+  record Clique(int[] places, long weight) implements Inference {}
+
+  /**
+   * By the {@link Exclusions}, the member at this place is false. The bound falls by its weight.
+   */
+  record Impossible(int place) implements Inference {}
+
+  /** From here on, only solutions that weigh at least so much are considered. */
+  record Demand(long weight) implements Inference {}
 
   /** "Fewer than so many of this core are false" becomes a member, by a totalizer. */
   record Relaxation(int core, int missing, long weight) implements Inference {}

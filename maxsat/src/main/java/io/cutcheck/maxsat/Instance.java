@@ -1,6 +1,5 @@
 package io.cutcheck.maxsat;
 
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,7 +10,11 @@ public record Instance(int variables, List<int[]> clauses, List<AtLeast> rows, W
   /** Literals of different variables, with positive weights whose total fits 62 bits. */
   public record Weighted(int[] literals, long[] weights) {
     public long total() {
-      return Arrays.stream(weights).reduce(0, Math::addExact);
+      long total = 0;
+      for (long weight : weights) {
+        total = Math.addExact(total, weight);
+      }
+      return total;
     }
   }
 

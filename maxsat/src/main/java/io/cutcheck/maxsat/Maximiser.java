@@ -1,7 +1,9 @@
 package io.cutcheck.maxsat;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +24,8 @@ public final class Maximiser {
   public static final long INFEASIBLE = Long.MIN_VALUE;
 
   private static final long STEPS_FOR_SHRINKING = 200_000;
+  private static final long FIRST_TURN = 200_000;
+  private static final int FEW_WEIGHTS = 4;
   private static final int CONFLICTS_FOR_SHRINKING = 30;
 
   /**
@@ -47,6 +51,11 @@ public final class Maximiser {
   private int cores;
   private long bound;
   private long wanted;
+  private long stratum;
+
+  /** The solver no longer looks at solutions that weigh this, or less. */
+  private long excused = INFEASIBLE;
+
   private BitSet best;
 
   private Maximiser(Instance instance, long steps, Consumer<Inference> proof, LongConsumer work) {
@@ -55,7 +64,6 @@ public final class Maximiser {
     state = new Propagator(instance);
     solver = new Cdcl(state, proof, work);
     lastStep = state.steps + Math.min(steps, Long.MAX_VALUE / 2);
-    bound = objective.total();
     for (int at = 0; at < objective.literals().length; at++) {
       members.add(objective.literals()[at], objective.weights()[at]);
     }
@@ -65,40 +73,106 @@ public final class Maximiser {
    * Works until the bound is below {@code wanted} or is reached, or for about so many steps. A step
    * takes some tens of nanoseconds.
    *
+   * @param exclusions may be changed
    * @param work is told of the steps as they are taken, and may stop the work by throwing
    */
   public static Result solve(
-      Instance instance, long wanted, long steps, Consumer<Inference> proof, LongConsumer work) {
+      Instance instance,
+      Exclusions exclusions,
+      long wanted,
+      long steps,
+      Consumer<Inference> proof,
+      LongConsumer work) {
+    long[] weights = instance.objective().weights();
+    long bound = instance.objective().total();
+    List<Inference> first = new ArrayList<>();
+    IntArrayList possible = new IntArrayList();
+    long covered = 0;
+    for (int place = 0; place < exclusions.excluded().length; place++) {
+      if ((exclusions.impossible()[place / Long.SIZE] >>> place & 1) != 0) {
+        first.add(new Inference.Impossible(place));
+        bound -= weights[place];
+      } else {
+        possible.add(place);
+        covered += weights[place];
+      }
+    }
+    boolean isUneven = new LongOpenHashSet(weights).size() > FEW_WEIGHTS;
+    var cover = new CliqueCover(exclusions, weights);
+    for (CliqueCover.Group group :
+        cover.of(possible.toIntArray(), wanted - (bound - covered), isUneven ? 0 : steps / 4)) {
+      if (group.places.size() > 1) {
+        first.add(new Inference.Clique(group.places.toIntArray(), group.weight));
+        bound -= (group.places.size() - 1) * group.weight;
+      }
+    }
+    work.accept(cover.steps());
+    first.forEach(proof);
+    if (bound < wanted) {
+      return new Result(bound, Optional.empty());
+    }
     var maximiser = new Maximiser(instance, steps, proof, work);
+    maximiser.bound = bound;
     maximiser.wanted = wanted;
-    maximiser.mergeCliques();
-    maximiser.descend();
+    first.forEach(maximiser::adopt);
+    maximiser.run(isUneven);
     maximiser.solver.report();
     return new Result(
-        maximiser.state.isRefuted ? INFEASIBLE : maximiser.bound,
+        Math.max(maximiser.excused, maximiser.state.isRefuted ? INFEASIBLE : maximiser.bound),
         Optional.ofNullable(maximiser.best));
   }
 
-  private void mergeCliques() {
-    var cliques = new CliqueCover(state, members, proof);
-    cliques.probe(state.steps + (lastStep - state.steps) / 2, solver::report);
-    if (state.isRefuted) {
-      return;
-    }
-    for (int literal : objective.literals()) {
-      if (state.valueOf(literal) < 0) {
-        take(new int[] {literal});
+  private void adopt(Inference inference) {
+    if (inference instanceof Inference.Impossible(int place)) {
+      members.take(objective.literals()[place], objective.weights()[place]);
+      state.addClause(objective.literals()[place] ^ 1);
+    } else if (inference instanceof Inference.Clique(int[] places, long weight)) {
+      int some = state.newLiteral();
+      int[] clause = new int[places.length + 1];
+      for (int at = 0; at < places.length; at++) {
+        clause[at] = objective.literals()[places[at]];
+        members.take(clause[at], weight);
       }
+      clause[places.length] = some ^ 1;
+      state.addClause(clause);
+      members.add(some, weight);
     }
-    bound -= cliques.cover(bound - Math.max(0, wanted) + 1);
   }
 
-  private void descend() {
-    long stratum = Long.highestOneBit(Arrays.stream(objective.weights()).max().orElse(1));
-    while (bound >= wanted && stratum > 0 && !state.isRefuted) {
+  /** With many weights the cores get ever lighter, so a plain search takes turns with them. */
+  private void run(boolean isUneven) {
+    stratum = Long.highestOneBit(Arrays.stream(objective.weights()).max().orElse(1));
+    for (long turn = FIRST_TURN; isUneven && isOpen() && state.steps <= lastStep; turn *= 2) {
+      descend(Math.min(lastStep, state.steps + turn));
+      climb(Math.min(lastStep, state.steps + turn / 2));
+    }
+    descend(lastStep);
+  }
+
+  private boolean isOpen() {
+    return bound >= wanted && stratum > 0 && !state.isRefuted;
+  }
+
+  /** Demands a better solution each time, as one linear constraint. */
+  private void climb(long until) {
+    while (isOpen() && state.steps <= until) {
+      if (excused < wanted - 1) {
+        excused = wanted - 1;
+        proof.accept(new Inference.Demand(wanted));
+        state.backtrack(0);
+        state.addRow(new Instance.AtLeast(objective, wanted));
+      }
+      if (solver.solve(new int[0], Long.MAX_VALUE, until) == Cdcl.Answer.SATISFIED) {
+        keepSolution();
+      }
+    }
+  }
+
+  private void descend(long until) {
+    while (isOpen() && state.steps <= until) {
       state.steps += members.size() / 4;
-      switch (solver.solve(members.weighingAtLeast(stratum), Long.MAX_VALUE, lastStep)) {
-        case UNKNOWN -> stratum = 0;
+      switch (solver.solve(members.weighingAtLeast(stratum), Long.MAX_VALUE, until)) {
+        case UNKNOWN -> {}
         case REFUTED -> take(shrunk(solver.core()));
         case SATISFIED -> {
           keepSolution();

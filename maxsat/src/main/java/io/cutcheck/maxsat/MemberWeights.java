@@ -31,8 +31,12 @@ final class MemberWeights {
   long takeLeast(int... literals) {
     long least = Arrays.stream(literals).mapToLong(weights::get).min().orElseThrow();
     for (int literal : literals) {
-      weights.compute(literal, (_, weight) -> weight == least ? null : weight - least);
+      take(literal, least);
     }
     return least;
+  }
+
+  void take(int literal, long amount) {
+    weights.compute(literal, (_, weight) -> weight == amount ? null : weight - amount);
   }
 }

@@ -129,7 +129,8 @@ final class Propagator {
     return constraints.getLast();
   }
 
-  private void addRow(Instance.AtLeast given) {
+  /** Only at depth 0. */
+  void addRow(Instance.AtLeast given) {
     isRefuted |= !propagate();
     long[] weights = given.sum().weights();
     int[] heaviestFirst = IntStream.range(0, weights.length).toArray();

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.formula;
 
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
@@ -49,11 +50,13 @@ public final class Subformulas {
         all.stream().filter(StepFunction.class::isInstance).map(StepFunction.class::cast).toList());
   }
 
-  /** The processes whose events can change it. */
-  public static BitSet processesOf(Object whole, Trace trace) {
+  /** Whether the events of too many processes can change it for a search to have much hope. */
+  public static boolean isWide(Object whole, Trace trace) {
     BitSet processes = new BitSet();
     for (Object part : within(whole)) {
-      if (part instanceof StepFunction steps) {
+      if (processes.cardinality() > EngineLimits.PROCESSES_FOR_SEARCH_FIRST) {
+        break;
+      } else if (part instanceof StepFunction steps) {
         processes.set(steps.process());
       } else if (part instanceof InFlightSum sum) {
         for (int at = 0; at < sum.size(); at++) {
@@ -65,7 +68,7 @@ public final class Subformulas {
         }
       }
     }
-    return processes;
+    return processes.cardinality() > EngineLimits.PROCESSES_FOR_SEARCH_FIRST;
   }
 
   /** The whole and everything in it, each once, in an order that depends only on their shape. */

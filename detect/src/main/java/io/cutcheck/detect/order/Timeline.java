@@ -4,7 +4,6 @@ import io.cutcheck.trace.ClockTicks;
 import io.cutcheck.trace.Events;
 import io.cutcheck.trace.TickedOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * A logical clock for the cuts of an order. The <em>tick</em> of a cut is how many events of one
@@ -81,12 +80,20 @@ public final class Timeline {
 
   /** A cut that lies below all of this tick and of later ones. */
   public int[] leastFrom(int tick) {
-    return cutUpTo(until, tick - 1);
+    return cutUpTo(until, tick - 1, order.least(), order.greatest());
   }
 
   /** A cut that lies above all of this tick and of earlier ones. */
   public int[] greatestUpTo(int tick) {
-    return cutUpTo(since, tick);
+    return cutUpTo(since, tick, order.least(), order.greatest());
+  }
+
+  /** From {@link #leastFrom} to {@link #greatestUpTo}, given the box of these ticks and more. */
+  public CutBox boxOf(int firstTick, int finalTick, CutBox around) {
+    return new CutBox(
+        order.events(),
+        cutUpTo(until, firstTick - 1, around.low().clone(), around.high().clone()),
+        cutUpTo(since, finalTick, around.low().clone(), around.high().clone()));
   }
 
   /** About how many events lie between {@link #leastFrom} and {@link #greatestUpTo}. */
@@ -150,15 +157,19 @@ public final class Timeline {
 
   /**
    * The cut of the open events whose label is at most the tick. The binary searches of all
-   * processes go in step, so that their misses of the cache overlap.
+   * processes go in step, so that their misses of the cache overlap. It lies between the two given
+   * cuts, whose arrays are used up.
    */
-  private int[] cutUpTo(int[] labels, int tick) {
+  private int[] cutUpTo(int[] labels, int tick, int[] cut, int[] lengths) {
     Events events = order.events();
-    int[] cut = order.least();
-    int[] lengths = order.greatest();
-    int[] open = IntStream.range(0, cut.length).filter(it -> cut[it] < lengths[it]).toArray();
-    Arrays.setAll(lengths, process -> lengths[process] - cut[process]);
-    for (int count = open.length, kept = 0; count > 0; count = kept, kept = 0) {
+    int[] open = new int[cut.length];
+    int count = 0;
+    for (int process = 0; process < cut.length; process++) {
+      lengths[process] -= cut[process];
+      open[count] = process;
+      count += lengths[process] > 0 ? 1 : 0;
+    }
+    for (int kept = 0; count > 0; count = kept, kept = 0) {
       for (int at = 0; at < count; at++) {
         int process = open[at];
         int half = lengths[process] >> 1;

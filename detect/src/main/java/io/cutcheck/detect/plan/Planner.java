@@ -29,16 +29,14 @@ public final class Planner {
   }
 
   public Plan plan(Query query, Meter meter) {
-    return plan(query, false, meter);
+    return plan(query, SymbolicGoal.Climb.NONE, meter);
   }
 
-  /**
-   * If the query {@linkplain SymbolicGoal#climbs climbs}, the conclusion may be the peak itself.
-   */
-  public Plan plan(Query query, boolean climbs, Meter meter) {
+  /** If the query {@linkplain SymbolicGoal#climb climbs}, the conclusion may be the peak itself. */
+  public Plan plan(Query query, SymbolicGoal.Climb climb, Meter meter) {
     SymbolicGoal goal =
         new SymbolicGoal(
-            query.modality(), query.predicate(), NormalForm.preparedFor(query), order, climbs);
+            query.modality(), query.predicate(), NormalForm.preparedFor(query), order, climb);
     Plan plan = plan(goal, meter);
     boolean givesUp =
         plan.conclusion() instanceof Conclusion.TooLarge

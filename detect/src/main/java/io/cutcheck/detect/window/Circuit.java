@@ -4,6 +4,8 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.maxsat.Instance;
 import io.cutcheck.maxsat.Instance.Weighted;
 import io.cutcheck.query.meter.Meter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -30,12 +32,12 @@ final class Circuit {
     }
   }
 
-  private sealed interface Gate {}
+  sealed interface Gate {}
 
-  private record And(IntList inputs) implements Gate {}
+  record And(IntList inputs) implements Gate {}
 
   /** False at first, and turned over by each event of a chain. */
-  private record Toggle(IntList chain) implements Gate {}
+  record Toggle(IntList chain) implements Gate {}
 
   private record Linear(Weighted sum, long bound) implements Gate {}
 
@@ -44,6 +46,7 @@ final class Circuit {
   private final Meter meter;
   private final List<Output> outputs = new ArrayList<>();
   private final Map<Gate, Integer> known = new HashMap<>();
+  private final Int2ObjectMap<Gate> gateOf = new Int2ObjectOpenHashMap<>();
   private final List<int[]> clauses = new ArrayList<>(List.of(new int[] {TRUE}));
   private final List<Instance.AtLeast> rows = new ArrayList<>();
 
@@ -79,6 +82,9 @@ final class Circuit {
 
   int and(int... all) {
     grow(all.length);
+    if (all.length == 2 && all[0] == TRUE) {
+      return all[1];
+    }
     int[] sorted = all.clone();
     Arrays.sort(sorted);
     IntArrayList inputs = new IntArrayList(sorted.length);
@@ -117,10 +123,16 @@ final class Circuit {
     return lightest > sum.total() - bound ? and(sum.literals()) : outputOf(new Linear(sum, bound));
   }
 
+  /** Null for an event's literal. */
+  Gate gateOf(int literal) {
+    return gateOf.get(literal >> 1);
+  }
+
   private int outputOf(Gate gate) {
     return known.computeIfAbsent(
         gate,
         _ -> {
+          gateOf.put(variables, gate);
           outputs.add(new Output(newLiteral(), gate));
           return outputs.getLast().literal;
         });
@@ -147,10 +159,11 @@ final class Circuit {
       case And(IntList inputs) -> addClause(with(signed(inputs.toIntArray(), 1), off));
       case Toggle(IntList chain) -> {
         for (int done = sign; done <= chain.size(); done += 2) {
-          addClause(
-              off,
-              done == 0 ? FALSE : chain.getInt(done - 1) ^ 1,
-              done == chain.size() ? FALSE : chain.getInt(done));
+          if (done == 0 || done == chain.size()) {
+            addClause(off, done == 0 ? chain.getInt(0) : chain.getInt(done - 1) ^ 1);
+          } else {
+            addClause(off, chain.getInt(done - 1) ^ 1, chain.getInt(done));
+          }
         }
       }
       case Linear(Weighted sum, long bound) -> {

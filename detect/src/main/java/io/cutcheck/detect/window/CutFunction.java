@@ -57,6 +57,11 @@ final class CutFunction {
   private CutFunction restricted;
   private boolean isCounted;
 
+  // The first level that an encoder has asked for. Most parts have only one.
+  LevelEncoder encodedIn;
+  long level;
+  int literal;
+
   private CutFunction(Kind kind, long least, long greatest, CutFunction[] operands) {
     this.kind = kind;
     this.least = least;

@@ -5,7 +5,6 @@ import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** A literal for each open event of a box that is read, and the causal order among them. */
@@ -21,26 +20,32 @@ final class EventLiterals {
   // By slot. An event without a literal has 0.
   private final int[] eventAt;
   private final int[] literalAt;
+  private final int[] processAt;
 
   EventLiterals(EventOrder order, CutBox box, Circuit circuit) {
     this.order = order;
     this.events = order.events();
     this.box = box;
     this.circuit = circuit;
-    circuit.grow(2L * box.openEvents());
-    firstSlot = new int[box.low().length];
+    circuit.grow(box.openEvents());
+    firstSlot = new int[box.low().length + 1];
     eventAt = new int[box.openEvents()];
     literalAt = new int[eventAt.length];
-    for (int process = 0, slot = 0; process < firstSlot.length; process++) {
-      firstSlot[process] = slot;
+    processAt = new int[eventAt.length];
+    for (int process = 0, slot = 0; process < box.low().length; process++) {
       for (int state = box.low()[process]; state < box.high()[process]; state++) {
+        processAt[slot] = process;
         eventAt[slot++] = events.first(process) + state;
       }
+      firstSlot[process + 1] = slot;
     }
   }
 
   int of(int event) {
-    int slot = slotOf(event);
+    return ofSlot(slotOf(event));
+  }
+
+  private int ofSlot(int slot) {
     if (literalAt[slot] == 0) {
       literalAt[slot] = circuit.newLiteral();
     }
@@ -48,7 +53,7 @@ final class EventLiterals {
   }
 
   int reaching(int process, int state) {
-    return of(events.event(process, state));
+    return ofSlot(firstSlot[process] + state - 1 - box.low()[process]);
   }
 
   private int slotOf(int event) {
@@ -58,73 +63,74 @@ final class EventLiterals {
 
   /** An event that nothing reads gets a literal only where that saves implications. */
   void requireOrder() {
-    int[] ranks = order.ranks();
-    int[] inOrder =
-        Arrays.stream(eventAt).map(it -> ranks[it]).sorted().map(order::eventAt).toArray();
-    int[][] needs = new int[eventAt.length][];
+    int[] firstNeed = new int[eventAt.length + 1];
+    int[] needs = listNeeds(firstNeed);
+    int[] inOrder = needsFirst(firstNeed, needs);
     int[] readers = new int[eventAt.length];
     for (int at = inOrder.length - 1; at >= 0; at--) {
-      int slot = slotOf(inOrder[at]);
-      if (literalAt[slot] != 0 || readers[slot] > 0) {
-        needs[slot] = slotsNeededBy(inOrder[at]);
-        for (int needed : needs[slot]) {
-          readers[needed]++;
-        }
+      int slot = inOrder[at];
+      int end = literalAt[slot] != 0 || readers[slot] > 0 ? firstNeed[slot + 1] : 0;
+      for (int need = firstNeed[slot]; need < end; need++) {
+        readers[needs[need]]++;
       }
     }
-    int[][] implied = new int[eventAt.length][];
-    for (int event : inOrder) {
-      int slot = slotOf(event);
-      if (needs[slot] == null) {
+    var pasts = new LatestSlots(processAt, box.low().length);
+    for (int slot : inOrder) {
+      if (literalAt[slot] == 0 && readers[slot] == 0) {
         continue;
       }
-      int[] past = latestAmong(needs[slot], implied);
-      if (literalAt[slot] == 0
-          && past.length < MOST_PASSED_ON
-          && past.length * readers[slot] <= past.length + readers[slot]) {
-        implied[slot] = past;
-      } else {
-        for (int earlier : past) {
-          circuit.require(of(event) ^ 1, of(earlier));
+      int size = pasts.unite(slot, needs, firstNeed[slot], firstNeed[slot + 1]);
+      if (literalAt[slot] != 0
+          || size >= MOST_PASSED_ON
+          || size * readers[slot] > size + readers[slot]) {
+        int later = ofSlot(slot);
+        for (int at = 0; at < size; at++) {
+          circuit.require(later ^ 1, literalAt[pasts.get(slot, at)]);
         }
-        implied[slot] = new int[] {event};
+        pasts.replaceByItself(slot);
       }
     }
   }
 
-  private int[] slotsNeededBy(int event) {
-    IntArrayList slots = new IntArrayList(2);
-    if (slotOf(event) > firstSlot[events.processOf(event)]) {
-      slots.add(slotOf(event) - 1);
-    }
-    Edges needs = order.needs();
-    for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
-      if (!box.alwaysHas(needs.target(edge))) {
-        slots.add(slotOf(needs.target(edge)));
+  private int[] listNeeds(int[] firstNeed) {
+    Edges edges = order.needs();
+    IntArrayList needs = new IntArrayList(2 * eventAt.length);
+    for (int slot = 0; slot < eventAt.length; slot++) {
+      if (slot > firstSlot[processAt[slot]]) {
+        needs.add(slot - 1);
       }
+      for (int edge = edges.first(eventAt[slot]); edge < edges.first(eventAt[slot] + 1); edge++) {
+        int needed = edges.target(edge);
+        int process = events.processOf(needed);
+        int place = needed - events.first(process) - box.low()[process];
+        if (place >= 0) {
+          needs.add(firstSlot[process] + place);
+        }
+      }
+      firstNeed[slot + 1] = needs.size();
     }
-    return slots.toIntArray();
+    return needs.elements();
   }
 
-  /** Of the events that these slots imply, the last of each process. */
-  private int[] latestAmong(int[] slots, int[][] implied) {
-    if (slots.length == 1) {
-      return implied[slots[0]];
-    }
-    IntArrayList all = new IntArrayList();
-    for (int slot : slots) {
-      all.addElements(all.size(), implied[slot]);
-    }
-    int[] sorted = all.toIntArray();
-    Arrays.sort(sorted);
-    int size = 0;
-    for (int at = 0; at < sorted.length; at++) {
-      if (at + 1 == sorted.length
-          || events.processOf(sorted[at]) != events.processOf(sorted[at + 1])) {
-        sorted[size++] = sorted[at];
+  private static int[] needsFirst(int[] firstNeed, int[] needs) {
+    int[] sorted = new int[firstNeed.length - 1];
+    int[] next = firstNeed.clone();
+    int[] path = new int[sorted.length];
+    boolean[] isSeen = new boolean[sorted.length];
+    for (int root = 0, size = 0; root < sorted.length; root++) {
+      path[0] = root;
+      for (int depth = isSeen[root] ? -1 : 0; depth >= 0; ) {
+        int slot = path[depth];
+        isSeen[slot] = true;
+        if (next[slot] == firstNeed[slot + 1]) {
+          sorted[size++] = slot;
+          depth--;
+        } else if (!isSeen[needs[next[slot]++]]) {
+          path[++depth] = needs[next[slot] - 1];
+        }
       }
     }
-    return Arrays.copyOf(sorted, size);
+    return sorted;
   }
 
   /** The least cut of the box that has the events whose variables are true. */

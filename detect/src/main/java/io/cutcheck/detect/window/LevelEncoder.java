@@ -43,6 +43,15 @@ final class LevelEncoder {
     if (function.least >= level || function.greatest < level) {
       return function.least >= level ? TRUE : FALSE;
     }
+    if (function.encodedIn != this) {
+      circuit.grow(1);
+      function.literal = encode(function, level);
+      function.level = level;
+      function.encodedIn = this;
+    }
+    if (function.level == level) {
+      return function.literal;
+    }
     Integer literal = literals.get(new Level(function, level));
     if (literal == null) {
       circuit.grow(1);
@@ -60,8 +69,8 @@ final class LevelEncoder {
       case FLIGHT -> ofFlight(function.first, function.last);
       case NOT_NEGATIVE -> atLeast(operands[0], 0);
       case QUOTIENT -> atLeast(operands[0], multiplyExact(level, function.constant));
-      case MIN -> circuit.and(Arrays.stream(operands).mapToInt(it -> atLeast(it, level)).toArray());
-      case MAX -> circuit.or(Arrays.stream(operands).mapToInt(it -> atLeast(it, level)).toArray());
+      case MIN -> circuit.and(eachAtLeast(operands, level));
+      case MAX -> circuit.or(eachAtLeast(operands, level));
       case CHOICE ->
           ofChoice(
               atLeast(operands[0], 1), atLeast(operands[1], level), atLeast(operands[2], level));
@@ -69,9 +78,17 @@ final class LevelEncoder {
     };
   }
 
+  private int[] eachAtLeast(CutFunction[] functions, long level) {
+    int[] each = new int[functions.length];
+    for (int at = 0; at < each.length; at++) {
+      each[at] = atLeast(functions[at], level);
+    }
+    return each;
+  }
+
   private int ofSteps(CutFunction function, long level) {
     var steps = function.steps;
-    IntList chain = new IntArrayList();
+    IntList chain = new IntArrayList(2);
     circuit.grow((function.last - function.first) / 8);
     for (int step = function.first + 1; step <= function.last; step++) {
       if (steps.value(step) >= level != steps.value(step - 1) >= level) {
@@ -132,7 +149,9 @@ final class LevelEncoder {
   /** Ascending, and among them all that the function can have; or {@link #TOO_MANY}. */
   private long[] valuesOf(CutFunction function) {
     if (function.spread() <= 1) {
-      return LongStream.rangeClosed(function.least, function.greatest).toArray();
+      return function.isConstant()
+          ? new long[] {function.least}
+          : new long[] {function.least, function.greatest};
     }
     long[] values = knownValues.get(function);
     if (values == null) {

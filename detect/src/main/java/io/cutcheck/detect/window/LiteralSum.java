@@ -1,12 +1,12 @@
 package io.cutcheck.detect.window;
 
 import io.cutcheck.maxsat.Instance;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
 /** A constant and weighted literals, as they are added up. */
 final class LiteralSum {
-  private final Map<Integer, Long> byVariable = new LinkedHashMap<>();
+  private final Int2LongMap byVariable = new Int2LongLinkedOpenHashMap(4);
   private long constant;
 
   void add(int literal, long weight) {
@@ -16,26 +16,33 @@ final class LiteralSum {
     if (literal >> 1 == Circuit.TRUE >> 1) {
       constant = Math.addExact(constant, signed);
     } else {
-      byVariable.merge(literal >> 1, signed, Math::addExact);
+      long total = Math.addExact(byVariable.get(literal >> 1), signed);
+      if (total == 0) {
+        byVariable.remove(literal >> 1);
+      } else {
+        byVariable.put(literal >> 1, total);
+      }
     }
   }
 
   /** Its value where all of {@link #positive} are false. */
   long least() {
-    return byVariable.values().stream()
-        .mapToLong(it -> Math.min(0, it))
-        .reduce(constant, Math::addExact);
+    long least = constant;
+    for (long weight : byVariable.values().toLongArray()) {
+      least = Math.addExact(least, Math.min(0, weight));
+    }
+    return least;
   }
 
   /** What it has beyond its least value. */
   Instance.Weighted positive() {
-    byVariable.values().removeIf(it -> it == 0);
-    var sum =
-        new Instance.Weighted(
-            byVariable.entrySet().stream()
-                .mapToInt(it -> 2 * it.getKey() + (it.getValue() < 0 ? 1 : 0))
-                .toArray(),
-            byVariable.values().stream().mapToLong(Math::absExact).toArray());
+    int[] literals = byVariable.keySet().toIntArray();
+    long[] weights = byVariable.values().toLongArray();
+    for (int at = 0; at < literals.length; at++) {
+      literals[at] = 2 * literals[at] + (weights[at] < 0 ? 1 : 0);
+      weights[at] = Math.absExact(weights[at]);
+    }
+    var sum = new Instance.Weighted(literals, weights);
     if (sum.total() > Long.MAX_VALUE / 8) {
       throw new ArithmeticException("too heavy for the solver");
     }

@@ -6,13 +6,13 @@ import io.cutcheck.query.meter.Meter;
 
 /** The boxes and the sizes of ranges of ticks, in the order of a whole run. */
 record TickWindows(EventOrder order, WindowSizes sizes) {
-  /** A window is small once it has at most so many times the events of one of its ticks. */
-  private static final double GROWTH = Double.parseDouble(System.getProperty("growth", "1.5"));
+  /** A window is small once it has at most so many percent of the events of one of its ticks. */
+  static final int SMALL_GROWTH = 150;
 
   /** The same for a stretch, from which its windows are cut. */
-  private static final double STRETCH_GROWTH = 6;
+  static final int STRETCH_GROWTH = 800;
 
-  private static final int STEPS_PER_PROCESS = 48;
+  private static final int STEPS_PER_PROCESS = 16;
 
   TickRange whole() {
     return new TickRange(0, order.timeline().lastTick());
@@ -24,24 +24,27 @@ record TickWindows(EventOrder order, WindowSizes sizes) {
   }
 
   boolean isSmall(TickRange ticks) {
-    return isWithin(GROWTH, ticks);
+    return isWithin(SMALL_GROWTH, ticks);
   }
 
   boolean isStretch(TickRange ticks) {
     return isWithin(STRETCH_GROWTH, ticks);
   }
 
-  private boolean isWithin(double growth, TickRange ticks) {
+  boolean isWithin(int growth, TickRange ticks) {
     int ofOneTick = events(new TickRange(ticks.middle(), ticks.middle()));
-    return !ticks.isDivisible() || events(ticks) <= growth * Math.max(sizes.fewEvents(), ofOneTick);
+    return !ticks.isDivisible()
+        || 100L * events(ticks) <= (long) growth * Math.max(sizes.fewEvents(), ofOneTick);
   }
 
   CutBox boxOf(TickRange ticks, Meter meter) {
+    return boxOf(ticks, CutBox.whole(order.events()), meter);
+  }
+
+  /** Quicker, given the box of these ticks and a few more. */
+  CutBox boxOf(TickRange ticks, CutBox around, Meter meter) {
     meter.charge((long) STEPS_PER_PROCESS * order.events().processCount());
-    return new CutBox(
-        order.events(),
-        order.timeline().leastFrom(ticks.first()),
-        order.timeline().greatestUpTo(ticks.last()));
+    return order.timeline().boxOf(ticks.first(), ticks.last(), around);
   }
 
   /** How many events the order's own schedule has done when it enters this tick, or has ended. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -19,12 +20,24 @@ final class WindowLedger {
   /** The effort of a window of one tick that the solver can't take. */
   static final long STUCK = -1;
 
-  record Window(TickRange ticks, long bound, long effort) {}
+  /** The function passes the bound at no cut of these ticks. The effort is for its next turn. */
+  record Window(TickRange ticks, long bound, long effort) {
+    Window boundedBy(long other) {
+      return new Window(ticks, Math.min(bound, other), effort);
+    }
 
-  /** A window that has been handed out, with the best value of that moment. */
-  record Lease(Window window, long best) {
-    WindowTurn turn() {
-      return new WindowTurn(window.ticks, best, window.effort);
+    List<Window> halves() {
+      return List.of(
+          new Window(ticks.early(), bound, effort), new Window(ticks.late(), bound, effort));
+    }
+
+    WireWriter writeTo(WireWriter out) {
+      return out.put(ticks.first()).put(ticks.last()).put(bound).put(effort);
+    }
+
+    static Window readFrom(ByteBuffer in) {
+      return new Window(
+          new TickRange((int) in.getLong(), (int) in.getLong()), in.getLong(), in.getLong());
     }
   }
 
@@ -37,7 +50,7 @@ final class WindowLedger {
               .reversed());
 
   /** The oldest first. */
-  final Deque<Lease> underWay = new ArrayDeque<>();
+  final Deque<WindowTurn> underWay = new ArrayDeque<>();
 
   /** The ticks at which a window has begun. */
   final BitSet starts = new BitSet();
@@ -52,6 +65,7 @@ final class WindowLedger {
   int widest;
 
   int turnsSinceBest;
+  int growth = TickWindows.SMALL_GROWTH;
 
   WindowLedger(BestCut best) {
     this.best = best;
@@ -60,8 +74,8 @@ final class WindowLedger {
   /** The function passes this at no cut. */
   long bound() {
     long bound = open.isEmpty() ? best.value() : Math.max(best.value(), open.first().bound);
-    for (Lease lease : underWay) {
-      bound = Math.max(bound, lease.window.bound);
+    for (WindowTurn turn : underWay) {
+      bound = Math.max(bound, turn.window().bound);
     }
     return bound;
   }
@@ -88,10 +102,10 @@ final class WindowLedger {
 
   WireWriter writeTo(WireWriter out) {
     out.put(best.cut()).put(best.value()).put(steps).put(neededSteps);
-    out.put(widest).put(turnsSinceBest).put(starts.stream().toArray()).put(open.size());
-    open.forEach(it -> write(it, out));
+    out.put(widest).put(turnsSinceBest).put(growth).put(starts.stream().toArray()).put(open.size());
+    open.forEach(it -> it.writeTo(out));
     out.put(underWay.size());
-    underWay.forEach(it -> write(it.window, out).put(it.best));
+    underWay.forEach(it -> it.writeTo(out));
     return out;
   }
 
@@ -101,25 +115,16 @@ final class WindowLedger {
     ledger.neededSteps = in.getLong();
     ledger.widest = (int) in.getLong();
     ledger.turnsSinceBest = (int) in.getLong();
+    ledger.growth = (int) in.getLong();
     for (int tick : WireWriter.ints(in)) {
       ledger.starts.set(tick);
     }
     for (long count = in.getLong(); count > 0; count--) {
-      ledger.open.add(read(in));
+      ledger.open.add(Window.readFrom(in));
     }
     for (long count = in.getLong(); count > 0; count--) {
-      ledger.underWay.add(new Lease(read(in), in.getLong()));
+      ledger.underWay.add(WindowTurn.readFrom(in));
     }
     return ledger;
-  }
-
-  private static WireWriter write(Window window, WireWriter out) {
-    out.put(window.ticks.first()).put(window.ticks.last());
-    return out.put(window.bound).put(window.effort);
-  }
-
-  private static Window read(ByteBuffer in) {
-    return new Window(
-        new TickRange((int) in.getLong(), (int) in.getLong()), in.getLong(), in.getLong());
   }
 }

@@ -1,29 +1,24 @@
 package io.cutcheck.detect.window;
 
-import io.cutcheck.detect.formula.MemoryLimit;
 import io.cutcheck.detect.search.SearchProgress;
 import io.cutcheck.detect.search.WorkerSession;
 import io.cutcheck.detect.search.WorkerSession.Checkpoint;
 import io.cutcheck.detect.search.ledger.WireWriter;
-import io.cutcheck.detect.window.WindowLedger.Lease;
 import io.cutcheck.detect.window.WindowLedger.Window;
 import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Best-first branch and bound over ranges of ticks. A wide window is halved. A small one goes to
- * the solver, and if it stays open comes back with a lower bound and more effort.
+ * Best-first branch and bound over ranges of ticks. The window with the highest bound has a turn,
+ * and what stays open of it comes back with lower bounds and more effort.
  *
  * <p>Turns are booked in the order in which they were handed out, and how many are out depends only
  * on what has been booked. So the ledger passes through the same states whoever runs the turns, and
@@ -35,31 +30,26 @@ final class WindowSearch {
   /** A turn that began with a worse best value wastes steps, so few are out while that changes. */
   private static final int TURNS_FOR_ONE_MORE = 4;
 
-  private static final int TURNS_BEFORE_HALVING = 12;
-  private static final long MOST_EFFORT = 1L << 40;
+  /** The windows that are tried grow by 1% with each easy one, and shrink so with a hard one. */
+  private static final int SHRINKING = 5;
 
+  private final WindowTask task;
   private final TickWindows windows;
-  private final WrittenStretches written;
   private final Tolerance tolerance;
   private final long budget;
   private final SafePoint safePoint;
   private final Queue<Supplier<byte[]>> outcomes = new ArrayDeque<>();
   private WindowLedger ledger;
 
-  WindowSearch(
-      TickWindows windows,
-      WrittenStretches written,
-      BestCut start,
-      Tolerance tolerance,
-      Meter meter) {
-    this.windows = windows;
-    this.written = written;
+  WindowSearch(WindowTask task, BestCut start, Tolerance tolerance, Meter meter) {
+    this.task = task;
+    this.windows = task.windows();
     this.tolerance = tolerance;
     this.budget = meter.remaining();
     this.safePoint = meter.safePoint();
     ledger = new WindowLedger(start);
     long effort = windows.sizes().firstEffort();
-    written.all().forEach(it -> ledger.add(new Window(it.ticks(), it.bound(), effort)));
+    task.written().all().forEach(it -> ledger.add(new Window(it.ticks(), it.bound(), effort)));
   }
 
   WindowLedger ledger() {
@@ -69,12 +59,13 @@ final class WindowSearch {
   /** Until the bound is near enough to the best value, or a limit is reached. */
   void run(WorkerSession session) {
     session.checkpoint(budget).ifPresent(it -> resume(session, it));
-    ledger.underWay.forEach(it -> outcomes.add(session.submit(it.turn().toBytes())));
+    ledger.underWay.forEach(it -> outcomes.add(session.submit(it.toBytes())));
     while (!tolerance.allows(ledger.best.value(), ledger.bound())) {
       safePoint.reach();
       session.passed(this::progress, this::checkpoint);
       if (!advance(session)) {
         session.suspend(this::checkpoint);
+        spendTheRest();
         return;
       }
     }
@@ -86,58 +77,32 @@ final class WindowSearch {
     Window next = ledger.open.isEmpty() ? null : ledger.open.first();
     if (next == null || next.effort() == WindowLedger.STUCK || ledger.underWay.size() >= wanted) {
       return !ledger.underWay.isEmpty() && bookOldest();
-    } else if (!windows.isSmall(next.ticks())) {
-      return divide(next);
     }
-    var lease = new Lease(ledger.open.removeFirst(), ledger.best.value());
-    ledger.underWay.add(lease);
-    outcomes.add(session.submit(lease.turn().toBytes()));
+    var turn = new WindowTurn(ledger.open.removeFirst(), ledger.best.value(), ledger.growth);
+    ledger.underWay.add(turn);
+    outcomes.add(session.submit(turn.toBytes()));
     return true;
   }
 
-  /** Replaces a wide window by the small ones in it that bounds leave open. */
-  private boolean divide(Window wide) {
-    Meter meter = Meter.of(budget - ledger.steps, safePoint);
-    List<Window> parts = new ArrayList<>();
-    try {
-      if (windows.isStretch(wide.ticks())) {
-        TickRange ticks = wide.ticks();
-        addSmall(
-            wide, written.within(ticks.first(), windows.boxOf(ticks, meter), meter), parts, meter);
+  /** A shorter turn in place of one that does not fit. No checkpoint has it. */
+  private void spendTheRest() {
+    long effort = (budget - ledger.steps) / WindowEncoding.STEPS_PER_SOLVER_STEP / 8 * 7;
+    WindowTurn next = ledger.underWay.peek();
+    if (next != null && effort < next.window().effort() && effort > next.window().effort() / 4) {
+      var window = new Window(next.window().ticks(), next.window().bound(), effort);
+      var outcome =
+          WindowTurn.Outcome.of(task.run(new WindowTurn(window, ledger.best.value(), 0).toBytes()));
+      if (outcome.steps() <= budget - ledger.steps) {
+        ledger.underWay.remove();
+        book(outcome);
       }
-    } catch (OutOfSteps _) {
-      return false;
-    } catch (MemoryLimit.Exceeded | ArithmeticException _) {
-      parts.clear();
     }
-    ledger.charge(meter.used());
-    ledger.open.remove(wide);
-    (parts.isEmpty() ? halvesOf(wide) : parts).forEach(ledger::add);
-    return true;
-  }
-
-  private void addSmall(Window window, CutFunction function, List<Window> parts, Meter meter) {
-    var bounded =
-        new Window(window.ticks(), Math.min(window.bound(), function.greatest), window.effort());
-    if (bounded.bound() <= ledger.best.value() || windows.isSmall(window.ticks())) {
-      parts.add(bounded);
-      return;
-    }
-    for (Window half : halvesOf(bounded)) {
-      addSmall(half, function.within(windows.boxOf(half.ticks(), meter), meter), parts, meter);
-    }
-  }
-
-  private static List<Window> halvesOf(Window window) {
-    return List.of(
-        new Window(window.ticks().early(), window.bound(), window.effort()),
-        new Window(window.ticks().late(), window.bound(), window.effort()));
   }
 
   private boolean bookOldest() {
     Window window = ledger.underWay.element().window();
     if (window.bound() > ledger.best.value()) {
-      long planned = WindowTask.STEPS_PER_SOLVER_STEP * window.effort();
+      long planned = WindowEncoding.STEPS_PER_SOLVER_STEP * window.effort();
       if (planned > budget - ledger.steps) {
         return false;
       }
@@ -146,38 +111,25 @@ final class WindowSearch {
         return false;
       }
       ledger.neededSteps = Math.max(ledger.neededSteps, ledger.steps + planned);
-      book(window, outcome);
+      book(outcome);
     }
     ledger.underWay.remove();
     outcomes.remove();
     return true;
   }
 
-  private void book(Window window, WindowTurn.Outcome outcome) {
+  private void book(WindowTurn.Outcome outcome) {
     ledger.charge(outcome.steps());
-    ledger.widest = Math.max(ledger.widest, outcome.events());
+    ledger.widest = Math.max(ledger.widest, outcome.widest());
     ledger.turnsSinceBest++;
     outcome.better().ifPresent(ledger::offer);
-    long bound = Math.min(window.bound(), outcome.bound());
-    TickRange ticks = window.ticks();
-    if (outcome.events() == WindowTurn.TOO_LARGE) {
-      (ticks.isDivisible()
-              ? halvesOf(window)
-              : List.of(new Window(ticks, bound, WindowLedger.STUCK)))
-          .forEach(ledger::add);
-      return;
-    }
-    long effort =
-        outcome.better().isPresent() && outcome.steps() < window.effort()
-            ? window.effort()
-            : Math.min(MOST_EFFORT, 4 * window.effort());
-    if (bound > ledger.best.value()
-        && effort > TURNS_BEFORE_HALVING * windows.sizes().firstEffort()
-        && ticks.isDivisible()) {
-      halvesOf(new Window(ticks, bound, effort / 2)).forEach(ledger::add);
-    } else {
-      ledger.add(new Window(ticks, bound, effort));
-    }
+    outcome.parts().forEach(ledger::add);
+    int change = Math.max(-50, outcome.easy() - SHRINKING * outcome.hard());
+    ledger.growth =
+        Math.clamp(
+            ledger.growth * (100L + change) / 100,
+            TickWindows.SMALL_GROWTH,
+            TickWindows.STRETCH_GROWTH);
   }
 
   /** A checkpoint that is refused costs only time. One for another tolerance may be too far on. */
@@ -206,7 +158,7 @@ final class WindowSearch {
 
   SearchProgress progress() {
     double open =
-        Stream.concat(ledger.open.stream(), ledger.underWay.stream().map(Lease::window))
+        Stream.concat(ledger.open.stream(), ledger.underWay.stream().map(WindowTurn::window))
             .mapToInt(it -> it.ticks().last() - it.ticks().first() + 1)
             .sum();
     return new SearchProgress(

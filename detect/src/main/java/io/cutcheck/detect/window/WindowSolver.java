@@ -57,10 +57,10 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     if (!tolerance.isNone()) {
       best = ScheduleFollower.improve(best, windows, written, following);
     }
-    var search = new WindowSearch(windows, written, best, tolerance, solving);
+    var task = new WindowTask(windows, written, solving.safePoint());
+    var search = new WindowSearch(task, best, tolerance, solving);
     if (solving.remaining() > 0) {
-      try (WorkerSession session =
-          workers.openSession(new WindowTask(windows, written, solving.safePoint()))) {
+      try (WorkerSession session = workers.openSession(task)) {
         if (session.isForAnotherTask()) {
           return Optional.empty();
         }

@@ -1,55 +1,65 @@
 package io.cutcheck.detect.window;
 
 import io.cutcheck.detect.search.ledger.WireWriter;
+import io.cutcheck.detect.window.WindowLedger.Window;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * One turn of the solver on one window: does the function pass {@code best} at some cut of these
- * ticks? It is the unit that any thread or machine can take.
+ * One turn on one window: does the function pass {@code best} at some cut of it? It is the unit
+ * that any thread or machine can take.
  *
- * @param effort in the solver's steps
+ * @param growth the solver tries parts with up to so many percent of the events of one tick
  */
-record WindowTurn(TickRange ticks, long best, long effort) {
-  /** In place of the events of a window that can't be given to the solver. */
-  static final int TOO_LARGE = -1;
-
+record WindowTurn(Window window, long best, int growth) {
   /**
    * What a turn has shown.
    *
-   * @param bound the function is no greater anywhere in the window
-   * @param better a cut at which it passes {@code best}
-   * @param events the window's open events
+   * @param parts take the window's place
+   * @param better a cut at which the function passes {@code best}
+   * @param widest the most open events of a part whose bound is the solver's
+   * @param easy how many parts the solver closed in a short try
+   * @param hard how many it had in vain, for they were too large
    */
-  record Outcome(long bound, Optional<BestCut> better, int events, long steps) {
+  record Outcome(
+      List<Window> parts, Optional<BestCut> better, int widest, int easy, int hard, long steps) {
     byte[] toBytes() {
-      var out = new WireWriter().put(bound).put(events).put(steps);
+      var out = new WireWriter().put(parts.size());
+      parts.forEach(it -> it.writeTo(out));
+      out.put(better.isPresent() ? 1 : 0);
       better.ifPresent(it -> out.put(it.cut()).put(it.value()));
-      return out.toBytes();
+      return out.put(widest).put(easy).put(hard).put(steps).toBytes();
     }
 
     static Outcome of(byte[] bytes) {
       ByteBuffer in = ByteBuffer.wrap(bytes);
-      long bound = in.getLong();
-      int events = (int) in.getLong();
-      long steps = in.getLong();
       return new Outcome(
-          bound,
-          in.hasRemaining()
+          Stream.generate(() -> Window.readFrom(in)).limit(in.getLong()).toList(),
+          in.getLong() == 1
               ? Optional.of(new BestCut(WireWriter.ints(in), in.getLong()))
               : Optional.empty(),
-          events,
-          steps);
+          (int) in.getLong(),
+          (int) in.getLong(),
+          (int) in.getLong(),
+          in.getLong());
     }
   }
 
+  WireWriter writeTo(WireWriter out) {
+    return window.writeTo(out).put(best).put(growth);
+  }
+
   byte[] toBytes() {
-    return new WireWriter().put(ticks.first()).put(ticks.last()).put(best).put(effort).toBytes();
+    return writeTo(new WireWriter()).toBytes();
+  }
+
+  static WindowTurn readFrom(ByteBuffer in) {
+    return new WindowTurn(Window.readFrom(in), in.getLong(), (int) in.getLong());
   }
 
   static WindowTurn of(byte[] bytes) {
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    return new WindowTurn(
-        new TickRange((int) in.getLong(), (int) in.getLong()), in.getLong(), in.getLong());
+    return readFrom(ByteBuffer.wrap(bytes));
   }
 }

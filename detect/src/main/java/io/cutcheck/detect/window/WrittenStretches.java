@@ -26,7 +26,7 @@ final class WrittenStretches {
   private static final int SHARE_AFTER_FAILURE = 8;
 
   /** The function is null unless it is kept. */
-  record Stretch(TickRange ticks, long bound, CutFunction function) {}
+  record Stretch(TickRange ticks, CutBox around, long bound, CutFunction function) {}
 
   private final TickWindows windows;
   private final BiFunction<CutBox, Meter, CutFunction> writer;
@@ -54,6 +54,11 @@ final class WrittenStretches {
   /** The most open events of a piece that was written out at once. */
   int widestPiece() {
     return widestPiece;
+  }
+
+  /** The ticks are all of one stretch. */
+  CutBox boxOf(TickRange ticks, Meter meter) {
+    return windows.boxOf(ticks, byFirstTick.floorEntry(ticks.first()).getValue().around, meter);
   }
 
   /**
@@ -104,38 +109,41 @@ final class WrittenStretches {
         CutBox box = windows.boxOf(ticks, own);
         CutFunction function = writer.apply(box, own);
         widestPiece = Math.max(widestPiece, box.openEvents());
-        divide(ticks, function, meter);
+        divide(ticks, box, function, meter);
         return;
       } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
         mostEvents = Math.min(mostEvents, events / (isStretch ? 2 : SHARE_AFTER_FAILURE));
       }
     }
     if (isLeast || meter.remaining() == 0) {
-      byFirstTick.put(ticks.first(), new Stretch(ticks, UNBOUNDED, null));
+      byFirstTick.put(
+          ticks.first(),
+          new Stretch(ticks, CutBox.whole(windows.order().events()), UNBOUNDED, null));
     } else {
       write(ticks.early(), meter);
       write(ticks.late(), meter);
     }
   }
 
-  private void divide(TickRange ticks, CutFunction wider, Meter meter) {
+  private void divide(TickRange ticks, CutBox around, CutFunction wider, Meter meter) {
     CutFunction function;
     CutBox box;
     try {
-      box = windows.boxOf(ticks, meter);
+      box = windows.boxOf(ticks, around, meter);
       function = wider.within(box, meter);
     } catch (OutOfSteps | ArithmeticException _) {
-      byFirstTick.put(ticks.first(), new Stretch(ticks, wider.greatest, null));
+      byFirstTick.put(ticks.first(), new Stretch(ticks, around, wider.greatest, null));
       return;
     }
     if (windows.isStretch(ticks) || function.isConstant()) {
       long parts = function.countParts();
       boolean fits = parts <= partsLeft;
       partsLeft -= fits ? parts : 0;
-      byFirstTick.put(ticks.first(), new Stretch(ticks, function.greatest, fits ? function : null));
+      byFirstTick.put(
+          ticks.first(), new Stretch(ticks, box, function.greatest, fits ? function : null));
     } else {
-      divide(ticks.early(), function, meter);
-      divide(ticks.late(), function, meter);
+      divide(ticks.early(), box, function, meter);
+      divide(ticks.late(), box, function, meter);
     }
   }
 }

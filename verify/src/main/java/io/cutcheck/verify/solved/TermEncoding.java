@@ -48,6 +48,9 @@ final class TermEncoding {
     if (term.min() >= level || term.max() < level) {
       return term.min() >= level ? Gates.TRUE : Gates.FALSE;
     }
+    if (term instanceof Local it && it.pieces() == 2) {
+      return reached(it, it.last()) ^ (it.values()[it.last()] >= level ? 0 : 1);
+    }
     Map<Long, Integer> known = levels.computeIfAbsent(term, _ -> HashMap.newHashMap(1));
     if (!known.containsKey(level)) {
       gates.reserve(1);
@@ -61,7 +64,10 @@ final class TermEncoding {
       case Local it -> ofLocal(it, level);
       case Threshold it -> atLeast(it.term(), it.bound()) ^ (it.reached() ? 0 : 1);
       case Extreme it -> {
-        int[] each = it.operands().stream().mapToInt(operand -> atLeast(operand, level)).toArray();
+        int[] each = new int[it.operands().size()];
+        for (int at = 0; at < each.length; at++) {
+          each[at] = atLeast(it.operands().get(at), level);
+        }
         yield it.greatest() ? gates.or(each) : gates.and(each);
       }
       case Choice it -> {
@@ -177,6 +183,11 @@ final class TermEncoding {
   /** Adds the term times the factor to the sum, where the guard is true. */
   void add(GroundTerm term, long factor, int guard, WeightedLiterals sum) {
     gates.reserve(1);
+    if (term.isBoolean()
+        && !(term instanceof Traffic || term instanceof Sum || term instanceof Binary)) {
+      sum.add(gates.and(guard, atLeast(term, 1)), factor);
+      return;
+    }
     switch (term) {
       case Sum it -> {
         sum.add(guard, multiplyExact(factor, it.constant()));

@@ -34,9 +34,7 @@ final class UnitPropagation {
 
   UnitPropagation(Instance instance, Meter meter) {
     this.meter = meter;
-    for (int variable = 0; variable < instance.variables(); variable++) {
-      newLiteral();
-    }
+    growTo(instance.variables());
     instance.rows().forEach(this::addRow);
     instance.clauses().forEach(this::addClause);
   }
@@ -45,15 +43,14 @@ final class UnitPropagation {
     return isContradictory;
   }
 
-  int newLiteral() {
-    for (int sign = 0; sign < 2; sign++) {
+  void growTo(int variables) {
+    while (watchers.size() < 2 * variables) {
       watchers.add(new ArrayList<>(0));
       uses.add(new ArrayList<>(0));
     }
     if (watchers.size() > isTrue.length) {
-      isTrue = Arrays.copyOf(isTrue, 2 * isTrue.length);
+      isTrue = Arrays.copyOf(isTrue, 2 * watchers.size());
     }
-    return watchers.size() - 2;
   }
 
   void addClause(int... clause) {
@@ -76,7 +73,7 @@ final class UnitPropagation {
     watchers.get(kept[1]).add(kept);
   }
 
-  private void addRow(Instance.AtLeast given) {
+  void addRow(Instance.AtLeast given) {
     Row row = new Row();
     row.literals = given.sum().literals().clone();
     row.weights = given.sum().weights().clone();
@@ -96,18 +93,6 @@ final class UnitPropagation {
     boolean isPossible = assume(together);
     undo(size);
     return !isPossible;
-  }
-
-  /** For each of the others, whether it can't be true together with this one. */
-  boolean[] excludedBy(int literal, int[] others) {
-    int size = trail.size();
-    boolean isPossible = assume(literal);
-    boolean[] excluded = new boolean[others.length];
-    for (int at = 0; at < others.length; at++) {
-      excluded[at] = !isPossible || isTrue[others[at] ^ 1];
-    }
-    undo(size);
-    return excluded;
   }
 
   private boolean assume(int... literals) {

@@ -1,14 +1,14 @@
 package io.cutcheck.verify.solved;
 
 import io.cutcheck.maxsat.Instance;
-import java.util.Map;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
 /**
  * A sum under construction: a constant, and a positive weight for one literal of some variables.
  */
 final class WeightedLiterals {
-  private final Map<Integer, Long> weights = new TreeMap<>();
+  private final Int2LongMap weights = new Int2LongLinkedOpenHashMap(4);
   private long constant;
 
   void add(int literal, long weight) {
@@ -18,16 +18,20 @@ final class WeightedLiterals {
       add(Gates.TRUE, weight);
       add(literal ^ 1, Math.negateExact(weight));
     } else if (literal != Gates.FALSE) {
-      long opposed = weights.getOrDefault(literal ^ 1, 0L);
+      long opposed = weights.get(literal ^ 1);
       long either = Math.min(opposed, weight);
       add(Gates.TRUE, either);
       put(literal ^ 1, opposed - either);
-      put(literal, Math.addExact(weights.getOrDefault(literal, 0L), weight - either));
+      put(literal, Math.addExact(weights.get(literal), weight - either));
     }
   }
 
   private void put(int literal, long weight) {
-    weights.compute(literal, (_, _) -> weight == 0 ? null : weight);
+    if (weight == 0) {
+      weights.remove(literal);
+    } else {
+      weights.put(literal, weight);
+    }
   }
 
   long constant() {
@@ -35,8 +39,6 @@ final class WeightedLiterals {
   }
 
   Instance.Weighted literals() {
-    return new Instance.Weighted(
-        weights.keySet().stream().mapToInt(it -> it).toArray(),
-        weights.values().stream().mapToLong(it -> it).toArray());
+    return new Instance.Weighted(weights.keySet().toIntArray(), weights.values().toLongArray());
   }
 }

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** Encodes one window, has it solved, and believes only a replayed proof or an evaluated cut. */
 final class WindowCheck {
-  private static final int STEPS_PER_SOLVER_STEP = 8;
+  private static final int STEPS_PER_SOLVER_STEP = 12;
 
   private WindowCheck() {}
 
@@ -41,6 +41,7 @@ final class WindowCheck {
         gates.clause(terms.atLeast(conjunct, 1));
       }
     }
+    objective = FirstCases.of(objective, gates);
     events.addOrder();
     Instance instance = gates.instance(objective.literals());
     long wanted = Math.subtractExact(level, objective.constant());
@@ -48,6 +49,7 @@ final class WindowCheck {
     Maximiser.Result result =
         Maximiser.solve(
             instance,
+            replay.exclusions(),
             wanted,
             Long.MAX_VALUE,
             replay,

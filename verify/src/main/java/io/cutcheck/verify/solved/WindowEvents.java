@@ -3,48 +3,83 @@ package io.cutcheck.verify.solved;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
-/** Literals that say whether a cut of a window has an event, and implications among them. */
+/**
+ * Literals that say whether a cut of a window has an event, and implications among them. The open
+ * events have places, process by process.
+ */
 final class WindowEvents {
   /** An event that is not read gets a literal if it has more latest events in its past. */
   private static final int FEW_NEEDS = 3;
+
+  private static final int NONE = -1;
 
   private final CutInterval window;
   private final HappenedBefore order;
   private final Run run;
   private final Gates gates;
-  private final Int2IntMap literals = new Int2IntLinkedOpenHashMap();
 
-  /** For an event, some events with literals that every cut with it has. */
-  private final Int2ObjectMap<int[]> pasts = new Int2ObjectOpenHashMap<>();
+  /** By process, an open event less its place. */
+  private final int[] offsets;
+
+  // By place. An event without a literal has 0.
+  private final int[] processes;
+  private final int[] literals;
+
+  /** What each event directly needs, as lists by its place. */
+  private final int[] firstNeed;
+
+  private final IntArrayList nextNeed = new IntArrayList();
+  private final IntArrayList needed = new IntArrayList();
+
+  /** By place, some places with literals that every cut with that event has. Null until known. */
+  private final int[][] pasts;
 
   WindowEvents(CutInterval window, Gates gates) {
     this.window = window;
     this.order = window.order();
     this.run = window.run();
     this.gates = gates;
-    gates.reserve(2 * window.width());
-  }
-
-  int has(int event) {
-    if (order.isIn(event, window.lower())) {
-      return Gates.TRUE;
+    gates.reserve(window.width());
+    offsets = new int[order.processes()];
+    processes = new int[(int) window.width()];
+    for (int process = 0, place = 0; process < offsets.length; process++) {
+      offsets[process] = order.first(process) + window.lower()[process] - place;
+      for (int count = window.width(process); count > 0; count--) {
+        processes[place++] = process;
+      }
     }
-    return order.isIn(event, window.upper())
-        ? literals.computeIfAbsent(event, (int _) -> gates.fresh())
-        : Gates.FALSE;
+    literals = new int[processes.length];
+    firstNeed = new int[processes.length];
+    pasts = new int[processes.length][];
   }
 
   int reached(int process, int state) {
-    return has(order.first(process) + state - 1);
+    if (state <= window.lower()[process] || state > window.upper()[process]) {
+      return state <= window.lower()[process] ? Gates.TRUE : Gates.FALSE;
+    }
+    return literalAt(placeOf(process, state));
+  }
+
+  private int placeOf(int process, int state) {
+    return order.first(process) + state - 1 - offsets[process];
+  }
+
+  private int literalAt(int place) {
+    if (literals[place] == 0) {
+      literals[place] = gates.fresh();
+    }
+    return literals[place];
+  }
+
+  private int has(int event) {
+    int process = order.processOf(event);
+    return reached(process, event - order.first(process) + 1);
   }
 
   int inFlight(int message) {
@@ -54,90 +89,98 @@ final class WindowEvents {
 
   /** The events that a solution has. */
   int[] in(BitSet trueVariables) {
-    return literals
-        .keySet()
-        .intStream()
-        .filter(it -> trueVariables.get(literals.get(it) >> 1))
+    return IntStream.range(0, literals.length)
+        .filter(it -> literals[it] != 0 && trueVariables.get(literals[it] >> 1))
+        .map(it -> it + offsets[processes[it]])
         .toArray();
   }
 
   /** Call it last. An implication that it missed would only let more solutions in. */
   void addOrder() {
-    for (int event : pastFirst()) {
-      int[] past = latestOfEachProcess(pastOfNeeds(event));
-      if (literals.containsKey(event) || past.length > FEW_NEEDS) {
-        for (int earlier : past) {
-          gates.clause(has(event) ^ 1, has(earlier));
+    Arrays.fill(firstNeed, NONE);
+    for (int place = 0; place < processes.length; place++) {
+      listNeeds(place);
+    }
+    int[] untried = firstNeed.clone();
+    var path = new IntArrayList();
+    for (int root = 0; root < processes.length; root++) {
+      if (literals[root] != 0 && pasts[root] == null) {
+        path.push(root);
+      }
+      while (!path.isEmpty()) {
+        int place = path.topInt();
+        int need = untried[place];
+        if (need == NONE) {
+          settle(path.popInt());
+        } else {
+          untried[place] = nextNeed.getInt(need);
+          if (pasts[needed.getInt(need)] == null) {
+            path.push(needed.getInt(need));
+          }
         }
-        past = new int[] {event};
-      }
-      pasts.put(event, past);
-      if (event < run.events()
-          && order.firstTickAfter(event) <= window.upper()[order.tickProcess()]) {
-        pasts.merge(tick(order.firstTickAfter(event)), past, this::joined);
       }
     }
   }
 
-  private int[] joined(int[] some, int[] more) {
-    IntArrayList all = new IntArrayList(some);
-    all.addElements(some.length, more);
-    return latestOfEachProcess(all);
-  }
-
-  private int tick(int number) {
-    return order.first(order.tickProcess()) + number - 1;
-  }
-
-  private int[] pastFirst() {
-    IntArrayList open = new IntArrayList();
-    for (int process = 0; process < order.processes(); process++) {
-      for (int state = window.lower()[process]; state < window.upper()[process]; state++) {
-        open.add(order.first(process) + state);
-      }
-    }
-    int[] events = open.toIntArray();
-    IntArrays.quickSort(events, (a, b) -> Long.compare(placeOf(a), placeOf(b)));
-    return events;
-  }
-
-  private long placeOf(int event) {
-    return (long) order.lastTickBefore(event) << 32
-        | (event < run.events() ? run.rank(event) + 1 : 0);
-  }
-
-  /** A tick's entry already has the pasts of the events that are directly before it. */
-  private IntArrayList pastOfNeeds(int event) {
-    IntArrayList past = new IntArrayList();
-    if (order.number(event) > 1) {
-      addPast(event - 1, past);
-    }
+  private void listNeeds(int place) {
+    int process = processes[place];
+    int event = place + offsets[process];
+    addNeed(place, process, event - order.first(process));
     if (event >= run.events()) {
-      addPast(event, past);
-      return past;
+      return;
     }
     for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
-      addPast(run.sendsReceived()[slot], past);
+      int send = run.sendsReceived()[slot];
+      int sender = run.processOf(send);
+      addNeed(place, sender, send - order.first(sender) + 1);
     }
-    if (order.lastTickBefore(event) > 0) {
-      addPast(tick(order.lastTickBefore(event)), past);
-    }
-    return past;
-  }
-
-  private void addPast(int event, IntArrayList past) {
-    past.addElements(past.size(), pasts.getOrDefault(event, IntArrays.EMPTY_ARRAY));
-  }
-
-  private int[] latestOfEachProcess(IntArrayList events) {
-    int[] sorted = events.toIntArray();
-    Arrays.sort(sorted);
-    IntArrayList latest = new IntArrayList(sorted.length);
-    for (int at = sorted.length - 1; at >= 0; at--) {
-      if (latest.isEmpty() || order.processOf(latest.topInt()) != order.processOf(sorted[at])) {
-        latest.add(sorted[at]);
+    int ticks = order.tickProcess();
+    if (window.width(ticks) > 0) {
+      addNeed(place, ticks, order.lastTickBefore(event));
+      int after = order.firstTickAfter(event);
+      if (after <= window.upper()[ticks]) {
+        addNeed(placeOf(ticks, after), process, event - order.first(process) + 1);
       }
     }
-    return latest.toIntArray();
+  }
+
+  /** The event at this place needs the one that leads to this state. */
+  private void addNeed(int place, int process, int state) {
+    if (state > window.lower()[process]) {
+      nextNeed.add(firstNeed[place]);
+      firstNeed[place] = needed.size();
+      needed.add(placeOf(process, state));
+    }
+  }
+
+  /** All that it needs is settled. */
+  private void settle(int place) {
+    int[] past = IntArrays.EMPTY_ARRAY;
+    for (int need = firstNeed[place]; need != NONE; need = nextNeed.getInt(need)) {
+      past = latestOfEachProcess(past, pasts[needed.getInt(need)]);
+    }
+    if (literals[place] != 0 || past.length > FEW_NEEDS) {
+      for (int earlier : past) {
+        gates.clause(literalAt(place) ^ 1, literals[earlier]);
+      }
+      past = new int[] {place};
+    }
+    pasts[place] = past;
+  }
+
+  /** All three are ascending. */
+  private int[] latestOfEachProcess(int[] some, int[] more) {
+    if (some.length == 0 || more.length == 0) {
+      return some.length == 0 ? more : some;
+    }
+    int[] latest = new int[some.length + more.length];
+    int size = 0;
+    for (int one = 0, other = 0; one + other < latest.length; ) {
+      boolean isOfSome = other == more.length || one < some.length && some[one] < more[other];
+      int place = isOfSome ? some[one++] : more[other++];
+      size -= size > 0 && processes[latest[size - 1]] == processes[place] ? 1 : 0;
+      latest[size++] = place;
+    }
+    return size == latest.length ? latest : Arrays.copyOf(latest, size);
   }
 }

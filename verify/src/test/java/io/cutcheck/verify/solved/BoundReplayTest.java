@@ -6,6 +6,7 @@ import io.cutcheck.maxsat.Inference;
 import io.cutcheck.maxsat.Instance;
 import io.cutcheck.maxsat.Instance.Weighted;
 import io.cutcheck.maxsat.Maximiser;
+import io.cutcheck.maxsat.ParallelProbes;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import java.util.ArrayList;
@@ -29,8 +30,21 @@ class BoundReplayTest {
       Instance instance = anyInstance(random);
       long optimum = optimumOf(instance);
       List<Inference> proof = new ArrayList<>();
-      Maximiser.Result result = Maximiser.solve(instance, 0, Long.MAX_VALUE, proof::add, _ -> {});
+      Maximiser.Result result =
+          Maximiser.solve(
+              instance,
+              PairProbes.of(instance, Meter.unlimited()),
+              0,
+              Long.MAX_VALUE,
+              proof::add,
+              _ -> {});
       assertThat(result.bound()).as("seed %d", seed).isEqualTo(optimum);
+      assertThat(
+              Maximiser.solve(
+                      instance, ParallelProbes.of(instance, _ -> {}), 0, 1L << 40, _ -> {}, _ -> {})
+                  .bound())
+          .as("seed %d, with the engine's probes", seed)
+          .isEqualTo(optimum);
       assertThat(excludes(instance, proof, optimum + 1)).as("seed %d", seed).isTrue();
       for (int i = 0; i < FORGERIES && optimum >= 0 && !proof.isEmpty(); i++) {
         try {
@@ -60,9 +74,15 @@ class BoundReplayTest {
           case Inference.Lemma(int[] clause) ->
               new Inference.Lemma(Arrays.copyOf(clause, clause.length - 1));
           case Inference.Core(int[] core, long weight) when random.nextBoolean() ->
-              new Inference.Clique(core, weight);
+              new Inference.Clique(Arrays.stream(core).map(it -> it >> 1).toArray(), weight);
           case Inference.Core(int[] core, long weight) ->
               new Inference.Core(Arrays.copyOf(core, core.length - 1 + more), weight + more);
+          case Inference.Demand(long weight) -> new Inference.Demand(weight + 1);
+          case Inference.Impossible(int place) -> new Inference.Impossible(place + more);
+          case Inference.Clique(int[] clique, long weight) when random.nextBoolean() ->
+              new Inference.Clique(
+                  IntStream.concat(Arrays.stream(clique), random.ints(1, 0, VARIABLES)).toArray(),
+                  weight);
           case Inference.Clique(int[] clique, long weight) ->
               new Inference.Clique(clique, weight + more);
           case Inference.Relaxation(int core, int missing, long weight) ->

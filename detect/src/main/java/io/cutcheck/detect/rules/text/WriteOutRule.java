@@ -52,8 +52,10 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
     try {
       // Once the nested context is gone, its memory is free for the schedules and the search.
       return peak(goal, context)
-          .or(() -> decide(joinWaits, goal, context.nested(steps)))
-          .map(it -> beforeSearch(goal, context, it));
+          .or(
+              () ->
+                  decide(joinWaits, goal, context.nested(steps))
+                      .map(it -> beforeSearch(goal, context, it)));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Optional.empty();
     }
@@ -92,11 +94,11 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
   private static Conclusion beforeSearch(
       SymbolicGoal goal, PlanningContext context, Conclusion conclusion) {
     return conclusion instanceof Conclusion.Open open
-        ? context.solve(new BeforeSearchGoal(goal.modality(), open))
+        ? context.solve(new BeforeSearchGoal(goal.modality(), open, goal.climb()))
         : conclusion;
   }
 
-  /** For a climb on sums, the peak itself. */
+  /** For a climb on sums, the peak itself; or open, if the windows are to find it. */
   private static Optional<Conclusion> peak(SymbolicGoal goal, PlanningContext context) {
     if (!goal.climbs()
         || !(goal.written() instanceof Expr.Comparison(Relation relation, Expr value, _, _))
@@ -119,7 +121,8 @@ public final class WriteOutRule implements Rule<SymbolicGoal> {
       int sign = relation == Relation.GREATER ? 1 : -1;
       return Optional.of(
               context.nested(limitedSteps(context)).solve(new PeakGoal(goal.order(), term, sign)))
-          .filter(it -> !(it instanceof Conclusion.TooLarge));
+          .filter(it -> !(it instanceof Conclusion.TooLarge))
+          .or(() -> WideCounts.leftToWindows(goal, value, term, context));
     } catch (MemoryLimit.Exceeded | OutOfSteps _) {
       return Optional.empty();
     }

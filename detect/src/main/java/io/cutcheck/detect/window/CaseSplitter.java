@@ -1,0 +1,90 @@
+package io.cutcheck.detect.window;
+
+import static io.cutcheck.detect.window.Circuit.TRUE;
+
+import io.cutcheck.maxsat.Instance;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * Replaces each member of an objective by its cases: "this is the first of its alternatives that is
+ * true". A member that is true several times in a window excludes hardly any other, but each of
+ * those times excludes all that are over before it begins. So cliques of cases bound far better.
+ */
+record CaseSplitter(Circuit circuit) {
+  private static final int FEW_FACTORS = 3;
+  private static final int FEW_PRODUCTS = 8;
+  private static final int MOST_CASES = 4096;
+
+  /** The sum has the same value at every cut. It stays as it is if it would get too long. */
+  LiteralSum split(LiteralSum sum) {
+    Instance.Weighted members = sum.positive();
+    IntList[] alternatives = new IntList[members.literals().length];
+    for (int at = 0, count = alternatives.length; at < alternatives.length; at++) {
+      alternatives[at] = alternativesOf(members.literals()[at]);
+      count += alternatives[at].size() - 1;
+      if (count > MOST_CASES) {
+        return sum;
+      }
+    }
+    var cases = new LiteralSum();
+    cases.add(TRUE, sum.least());
+    for (int at = 0; at < alternatives.length; at++) {
+      int noneYet = TRUE;
+      for (int next = 0; next < alternatives[at].size(); next++) {
+        if (next > 0) {
+          noneYet = circuit.and(noneYet, alternatives[at].getInt(next - 1) ^ 1);
+        }
+        cases.add(circuit.and(noneYet, alternatives[at].getInt(next)), members.weights()[at]);
+      }
+    }
+    return cases;
+  }
+
+  /** Their disjunction is the literal. */
+  private IntList alternativesOf(int literal) {
+    IntList found = new IntArrayList(2);
+    boolean isNegated = (literal & 1) == 1;
+    switch (circuit.gateOf(literal)) {
+      case Circuit.Toggle(IntList chain) -> {
+        for (int done = isNegated ? 0 : 1; done <= chain.size(); done += 2) {
+          found.add(
+              circuit.and(
+                  done == 0 ? TRUE : chain.getInt(done - 1),
+                  done == chain.size() ? TRUE : chain.getInt(done) ^ 1));
+        }
+      }
+      case Circuit.And(IntList inputs) when isNegated ->
+          inputs.forEach((int it) -> found.addAll(alternativesOf(it ^ 1)));
+      case Circuit.And(IntList inputs) when inputs.size() <= FEW_FACTORS ->
+          found.addAll(productsOf(inputs, literal));
+      case null, default -> found.add(literal);
+    }
+    circuit.grow(found.size());
+    return found;
+  }
+
+  private IntList productsOf(IntList factors, int whole) {
+    IntList[] each = new IntList[factors.size()];
+    int count = 1;
+    for (int at = 0; at < each.length; at++) {
+      each[at] = alternativesOf(factors.getInt(at));
+      if (count * each[at].size() > FEW_PRODUCTS) {
+        each[at] = IntList.of(factors.getInt(at));
+      }
+      count *= each[at].size();
+    }
+    if (count == 1) {
+      return IntList.of(whole);
+    }
+    IntList products = new IntArrayList(count);
+    for (int choice = 0; choice < count; choice++) {
+      int[] chosen = new int[each.length];
+      for (int at = 0, rest = choice; at < each.length; rest /= each[at++].size()) {
+        chosen[at] = each[at].getInt(rest % each[at].size());
+      }
+      products.add(circuit.and(chosen));
+    }
+    return products;
+  }
+}

@@ -1,0 +1,120 @@
+package io.cutcheck.detect.window;
+
+import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.order.CutBox;
+import io.cutcheck.detect.window.WindowLedger.Window;
+import io.cutcheck.query.meter.Meter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Takes one turn: halves its window until the parts are small, and has the solver try each that
+ * bounds leave open. Neighbouring windows share most of their events, so a larger one is cheaper
+ * than its halves if the solver closes it at once. It gets a short try for that.
+ */
+final class TurnRunner {
+  private static final int TURNS_BEFORE_HALVING = 12;
+  private static final long MOST_EFFORT = 1L << 40;
+
+  private final TickWindows windows;
+  private final WrittenStretches written;
+  private final WindowTurn turn;
+  private final Meter meter;
+  private final List<Window> parts = new ArrayList<>();
+  private Optional<BestCut> better = Optional.empty();
+  private int widest;
+  private int easy;
+  private int hard;
+
+  TurnRunner(TickWindows windows, WrittenStretches written, WindowTurn turn, Meter meter) {
+    this.windows = windows;
+    this.written = written;
+    this.turn = turn;
+    this.meter = meter;
+  }
+
+  WindowTurn.Outcome run() {
+    Window window = turn.window();
+    try {
+      if (windows.isStretch(window.ticks())) {
+        CutBox box = written.boxOf(window.ticks(), meter);
+        visit(window, box, written.within(window.ticks().first(), box, meter));
+      } else {
+        parts.addAll(window.halves());
+      }
+    } catch (MemoryLimit.Exceeded | ArithmeticException _) {
+      parts.clear();
+      giveUp(window);
+    }
+    return new WindowTurn.Outcome(parts, better, widest, easy, hard, meter.used());
+  }
+
+  private long best() {
+    return better.map(BestCut::value).orElse(turn.best());
+  }
+
+  private void visit(Window given, CutBox box, CutFunction function) {
+    Window window = given.boundedBy(function.greatest);
+    if (function.isConstant() && function.least > best()) {
+      better = Optional.of(new BestCut(box.low(), function.least));
+    }
+    boolean isSmall = windows.isSmall(window.ticks());
+    long before = best();
+    if (window.bound() > best() && (isSmall || windows.isWithin(turn.growth(), window.ticks()))) {
+      try {
+        window = window.boundedBy(solve(box, function, isSmall));
+      } catch (Circuit.TooLarge | ArithmeticException _) {
+        hard++;
+        if (isSmall) {
+          giveUp(window);
+          return;
+        }
+      }
+    }
+    if (window.bound() <= best()) {
+      parts.add(window);
+    } else if (isSmall) {
+      leaveOpen(window, best() > before);
+    } else {
+      for (Window half : window.halves()) {
+        CutBox inner = windows.boxOf(half.ticks(), box, meter);
+        visit(half, inner, function.within(inner, meter));
+      }
+    }
+  }
+
+  /** Returns the box's new bound. A short try may cost as much as the encoding did. */
+  private long solve(CutBox box, CutFunction function, boolean isSmall) {
+    long start = meter.used();
+    var encoding = new WindowEncoding(windows.order(), box, function, best(), meter);
+    long encoded = meter.used() - start;
+    WindowEncoding.Result result =
+        encoding.solve(
+            isSmall ? turn.window().effort() : encoded / WindowEncoding.STEPS_PER_SOLVER_STEP);
+    better = result.better().isPresent() ? result.better() : better;
+    boolean isClosed = result.bound() <= best();
+    widest = isClosed || isSmall ? Math.max(widest, box.openEvents()) : widest;
+    easy += isClosed && meter.used() - start <= 2 * encoded ? 1 : 0;
+    hard += isClosed || isSmall ? 0 : 1;
+    return result.bound();
+  }
+
+  /** A turn that found a better cut may have ended for that reason alone. */
+  private void leaveOpen(Window window, boolean hasImproved) {
+    long effort = Math.min(MOST_EFFORT, (hasImproved ? 1 : 4) * window.effort());
+    if (window.ticks().isDivisible()
+        && effort > TURNS_BEFORE_HALVING * windows.sizes().firstEffort()) {
+      parts.addAll(new Window(window.ticks(), window.bound(), effort / 2).halves());
+    } else {
+      parts.add(new Window(window.ticks(), window.bound(), effort));
+    }
+  }
+
+  private void giveUp(Window window) {
+    parts.addAll(
+        window.ticks().isDivisible()
+            ? window.halves()
+            : List.of(new Window(window.ticks(), window.bound(), WindowLedger.STUCK)));
+  }
+}

@@ -1,0 +1,119 @@
+package io.cutcheck.detect.window;
+
+import io.cutcheck.detect.order.CutBox;
+import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.window.CutFunction.Kind;
+import io.cutcheck.maxsat.Exclusions;
+import io.cutcheck.maxsat.Instance;
+import io.cutcheck.maxsat.Maximiser;
+import io.cutcheck.maxsat.ParallelProbes;
+import io.cutcheck.query.meter.Meter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/**
+ * "The function passes {@code best} at some cut of the box", as an instance for the solver. The
+ * widest sum among the conjuncts becomes the objective, and the others constraints.
+ */
+final class WindowEncoding {
+  static final int STEPS_PER_SOLVER_STEP = 12;
+
+  /**
+   * What the solver has shown.
+   *
+   * @param bound the function is no greater anywhere in the box
+   * @param better a cut at which it passes {@code best}
+   */
+  record Result(long bound, Optional<BestCut> better) {}
+
+  private record Demand(CutFunction function, long level) {}
+
+  private final CutBox box;
+  private final CutFunction function;
+  private final long best;
+  private final Meter meter;
+  private final EventLiterals events;
+  private final Instance instance;
+  private final Exclusions exclusions;
+  private final boolean isOfWholeFunction;
+  private final long least;
+  private final long wanted;
+
+  /**
+   * The function is restricted to the box.
+   *
+   * @throws Circuit.TooLarge if the window can't be encoded
+   */
+  WindowEncoding(EventOrder order, CutBox box, CutFunction function, long best, Meter meter) {
+    this.box = box;
+    this.function = function;
+    this.best = best;
+    this.meter = meter;
+    var circuit = new Circuit(meter);
+    events = new EventLiterals(order, box, circuit);
+    var encoder = new LevelEncoder(circuit, events);
+    List<Demand> demands = new ArrayList<>();
+    addConjuncts(function, best + 1, demands);
+    Demand widest = new Demand(CutFunction.ZERO, 0);
+    for (Demand demand : demands) {
+      widest = widthOf(demand.function) > Math.max(2, widthOf(widest.function)) ? demand : widest;
+    }
+    demands.remove(widest);
+    demands.forEach(it -> circuit.require(encoder.atLeast(it.function, it.level)));
+    var objective = new LiteralSum();
+    encoder.add(widest.function, 1, Circuit.TRUE, objective);
+    objective = new CaseSplitter(circuit).split(objective);
+    events.requireOrder();
+    isOfWholeFunction = widest.function == function;
+    least = objective.least();
+    wanted = Math.max(0, Math.subtractExact(widest.level, least));
+    instance = circuit.maximising(objective.positive());
+    exclusions = ParallelProbes.of(instance, work());
+  }
+
+  private LongConsumer work() {
+    return steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps);
+  }
+
+  /** The effort is in the solver's steps. */
+  Result solve(long effort) {
+    Maximiser.Result result =
+        Maximiser.solve(instance, exclusions, wanted, effort, _ -> {}, work());
+    long bound = function.greatest;
+    if (result.bound() < wanted) {
+      bound = best;
+    } else if (isOfWholeFunction) {
+      bound = Math.addExact(least, result.bound());
+    }
+    return new Result(bound, result.best().map(events::cutOf).map(this::valued));
+  }
+
+  private BestCut valued(int[] cut) {
+    return new BestCut(cut, function.within(CutBox.at(box.events(), cut), meter).least);
+  }
+
+  private static void addConjuncts(CutFunction function, long level, List<Demand> demands) {
+    if (function.kind == Kind.MIN) {
+      for (CutFunction operand : function.operands) {
+        addConjuncts(operand, level, demands);
+      }
+    } else if (function.kind == Kind.NOT_NEGATIVE && level == 1) {
+      addConjuncts(function.operands[0], 0, demands);
+    } else if (function.least < level) {
+      demands.add(new Demand(function, level));
+    }
+  }
+
+  private static int widthOf(CutFunction function) {
+    if (function.kind != Kind.SUM) {
+      return 1;
+    }
+    int width = 0;
+    for (CutFunction operand : function.operands) {
+      width += widthOf(operand);
+    }
+    return width;
+  }
+}

@@ -1,0 +1,76 @@
+package io.cutcheck.verify.solved;
+
+import io.cutcheck.maxsat.Instance;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+
+/**
+ * Writes each literal of a sum as an "or" of simpler ones, and counts the first of them that is
+ * true in its place. The sum keeps its value at every cut, and has far more members that exclude
+ * each other.
+ */
+final class FirstCases {
+  private static final int FEW_CONJUNCTS = 3;
+  private static final int FEW_COMBINATIONS = 8;
+  private static final int MOST_MEMBERS = 4096;
+
+  private final Gates gates;
+
+  private FirstCases(Gates gates) {
+    this.gates = gates;
+  }
+
+  static WeightedLiterals of(WeightedLiterals sum, Gates gates) {
+    var splitter = new FirstCases(gates);
+    Instance.Weighted members = sum.literals();
+    var result = new WeightedLiterals();
+    result.add(Gates.TRUE, sum.constant());
+    int room = MOST_MEMBERS - members.literals().length;
+    for (int at = 0; at < members.literals().length && room >= 0; at++) {
+      IntList cases = splitter.disjuncts(members.literals()[at]);
+      room -= cases.size() - 1;
+      int noEarlier = Gates.TRUE;
+      for (int next = 0; next < cases.size(); next++) {
+        noEarlier = next == 0 ? noEarlier : gates.and(noEarlier, cases.getInt(next - 1) ^ 1);
+        result.add(gates.and(noEarlier, cases.getInt(next)), members.weights()[at]);
+      }
+    }
+    return room >= 0 ? result : sum;
+  }
+
+  private IntList disjuncts(int literal) {
+    IntList conjuncts = gates.conjunctsOf(literal);
+    IntList chain = gates.chainOf(literal | 1);
+    IntList negated = gates.conjunctsOf(literal ^ 1);
+    IntList found = new IntArrayList(2);
+    if (chain != null) {
+      // The odd literal of a parity says that the count is even.
+      for (int count = 1 - literal % 2; count <= chain.size(); count += 2) {
+        int last = count == 0 ? Gates.TRUE : chain.getInt(count - 1);
+        found.add(gates.and(last, count == chain.size() ? Gates.TRUE : chain.getInt(count) ^ 1));
+      }
+    } else if (negated != null) {
+      negated.forEach((int it) -> found.addAll(disjuncts(it ^ 1)));
+    } else if (conjuncts != null && conjuncts.size() <= FEW_CONJUNCTS) {
+      combine(conjuncts, new int[conjuncts.size()], 0, FEW_COMBINATIONS, found);
+    } else {
+      found.add(literal);
+    }
+    gates.reserve(found.size());
+    return found;
+  }
+
+  /** Adds the conjunctions for all choices of a disjunct of each further conjunct. */
+  private void combine(IntList conjuncts, int[] chosen, int at, int most, IntList found) {
+    if (at == chosen.length) {
+      found.add(gates.and(chosen));
+      return;
+    }
+    IntList options = disjuncts(conjuncts.getInt(at));
+    options = options.size() > most ? IntList.of(conjuncts.getInt(at)) : options;
+    for (int option = 0; option < options.size(); option++) {
+      chosen[at] = options.getInt(option);
+      combine(conjuncts, chosen, at + 1, most / options.size(), found);
+    }
+  }
+}
