@@ -81,17 +81,26 @@ final class SumCeiling {
 
   private long withFlow(Flow flow, CutInterval cuts) {
     HappenedBefore order = cuts.order();
-    meter.charge(2 * cuts.width() + 10L * (flow.arcs() + order.processes()));
-    // By process, the weight of its least state and then of each open event.
-    long[][] weights = new long[order.processes()][];
-    Arrays.setAll(weights, process -> new long[cuts.width(process) + 1]);
-    Inequality.partsOf(sum).forEach(part -> spread(part, cuts, weights));
+    meter.charge(10L * (flow.arcs() + order.processes()));
     long[] amounts = flow.amounts().clone();
     for (int arc = 0; arc < amounts.length; arc++) {
       if (amounts[arc] <= 0 || !arcs.isImplied(flow.from()[arc], flow.to()[arc])) {
         amounts[arc] = 0;
       }
     }
+    if (SparseCeiling.STEPS_PER_WEIGHT * (2L * flow.arcs() + changesIn(cuts)) < cuts.width()) {
+      var sparse = new SparseCeiling(sum, cuts);
+      for (int arc = 0; arc < amounts.length; arc++) {
+        sparse.add(flow.from()[arc], -amounts[arc]);
+        sparse.add(flow.to()[arc], amounts[arc]);
+      }
+      return sparse.value(slice, meter);
+    }
+    meter.charge(2 * cuts.width());
+    // By process, the weight of its least state and then of each open event.
+    long[][] weights = new long[order.processes()][];
+    Arrays.setAll(weights, process -> new long[cuts.width(process) + 1]);
+    Inequality.partsOf(sum).forEach(part -> spread(part, cuts, weights));
     // In a loop of their own, these cache misses overlap.
     for (int arc = 0; arc < amounts.length; arc++) {
       add(flow.from()[arc], -amounts[arc], cuts, weights);
@@ -105,6 +114,16 @@ final class SumCeiling {
               ceiling, best(weights[process], slice.guard(process), cuts.lower()[process]));
     }
     return ceiling;
+  }
+
+  private long changesIn(CutInterval cuts) {
+    long changes = 0;
+    for (Part part : Inequality.partsOf(sum)) {
+      Local local = (Local) part.term();
+      int process = local.process();
+      changes += local.pieceAt(cuts.upper()[process]) - local.pieceAt(cuts.lower()[process]);
+    }
+    return changes;
   }
 
   private static void spread(Part part, CutInterval cuts, long[][] weights) {
