@@ -151,7 +151,7 @@ public record JobServices(
             queue,
             dispatcher.get(),
             searches,
-            new PaceGauge(scheduler, clock)::isSlow,
+            new PaceGauge(scheduler, () -> Duration.ZERO, clock)::isSlow,
             tasks),
         offer,
         warmUp,

@@ -220,7 +220,6 @@ final class JobAttempt {
 
   private synchronized void close(int at) {
     open.remove((Integer) at);
-    permit.setShareLeft((double) open.size() / verdicts.size());
   }
 
   /**

@@ -162,15 +162,7 @@ public final class JobDispatcher implements JobHolder {
     return queue.size();
   }
 
-  /**
-   * The first checks that wait here and that the scheduler does not know of yet, in its unit of
-   * cost.
-   */
-  public long waitingCost() {
-    return queue.waitingCost(Line.UPLOAD) + waitingSmallCost();
-  }
-
-  /** The part of that which small runs wait behind. */
+  /** The first checks of small runs that wait here, in the scheduler's unit of cost. */
   public long waitingSmallCost() {
     return queue.waitingCost(Line.SMALL_UPLOAD);
   }

@@ -56,17 +56,6 @@ final class AdmissionController {
     return budget - memoryOf(_ -> true);
   }
 
-  /** Spare work is left out, since it gives way to any other. */
-  boolean hasRoomFor(WorkClass workClass, long memory) {
-    long wanted = Math.min(memory, budget);
-    long held = memoryOf(p -> p.workClass != WorkClass.SPARE);
-    long others = held - memoryOf(p -> p.workClass == WorkClass.UPLOAD);
-    return held + wanted <= budget
-        && (workClass == WorkClass.UPLOAD
-            || fitsBeside(admitted(p -> p.workClass == workClass).toList(), wanted)
-                && (others == 0 || others + wanted <= budget / 3 * 2));
-  }
-
   /**
    * Whether a reader's work is protected, and other work waits that does not fit beside what is.
    * Readers' long work only takes turns.

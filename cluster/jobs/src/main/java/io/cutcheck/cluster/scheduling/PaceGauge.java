@@ -2,12 +2,13 @@ package io.cutcheck.cluster.scheduling;
 
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Tells whether this machine is slow: whether its work, while it had a core from the scheduler, has
- * lately got less than a third of one from the system. Waiting for a run's bytes counts against it
- * too. No job is slow for being long. For one thread at a time.
+ * lately got less than a third of one from the system. Waiting counts against it too, unless that
+ * is excused. No job is slow for being long. For one thread at a time.
  */
 public final class PaceGauge {
   private static final Duration LEAST_SAMPLE = Duration.ofMillis(400);
@@ -17,12 +18,14 @@ public final class PaceGauge {
   private static final Duration REMEMBERED = Duration.ofSeconds(10);
 
   private final Scheduler scheduler;
+  private final Supplier<Duration> excused;
   private final Clock clock;
   private Duration granted = Duration.ZERO;
   private Duration given;
   private Long slowAtNanos;
 
-  public PaceGauge(Scheduler scheduler, Clock clock) {
+  public PaceGauge(Scheduler scheduler, Supplier<Duration> excused, Clock clock) {
+    this.excused = excused;
     this.scheduler = scheduler;
     this.clock = clock;
     given = scheduler.processor().timeGiven();
@@ -33,7 +36,8 @@ public final class PaceGauge {
         Stream.of(WorkClass.values())
             .filter(it -> it != WorkClass.SPARE)
             .map(scheduler::timeUsedBy)
-            .reduce(Duration.ZERO, Duration::plus);
+            .reduce(Duration.ZERO, Duration::plus)
+            .minus(excused.get());
     Duration sample = grantedNow.minus(granted);
     if (sample.compareTo(LEAST_SAMPLE) >= 0) {
       Duration givenNow = scheduler.processor().timeGiven();

@@ -52,10 +52,8 @@ public final class Permit implements SafePoint, AutoCloseable {
   /** Whether it has a place in its class, so that only memory keeps it waiting. */
   boolean lacksMemory;
 
-  private final long fullCost;
   private final boolean small;
-  private volatile double shareLeft = 1;
-  private volatile boolean late;
+
   private volatile WorkClass askedAs;
   private final Semaphore changed = new Semaphore(0);
 
@@ -65,7 +63,6 @@ public final class Permit implements SafePoint, AutoCloseable {
       WorkClass workClass,
       ServiceHistory history,
       long memory,
-      long cost,
       boolean acknowledges,
       boolean small) {
     this.small = small;
@@ -76,7 +73,7 @@ public final class Permit implements SafePoint, AutoCloseable {
     this.history = history;
     this.protection = new Protection(history);
     this.memory = memory;
-    this.fullCost = cost;
+
     this.acknowledges = acknowledges;
     this.requestedAtNanos = clock.nanoTime();
   }
@@ -150,19 +147,6 @@ public final class Permit implements SafePoint, AutoCloseable {
     scheduler.update(() -> memory = Math.min(bytes, scheduler.memoryBytes()));
   }
 
-  /**
-   * Lowers what the work counts for in the node's backlog, but never below half. However little is
-   * left, an upload that is sent here pauses it for just as long.
-   */
-  public void setShareLeft(double share) {
-    shareLeft = share;
-  }
-
-  /** The work has been held up already. It counts double, so that uploads go and pause another. */
-  public void markLate() {
-    late = true;
-  }
-
   /** Whether an upload's acknowledgement waits for this work. */
   public boolean acknowledges() {
     return acknowledges;
@@ -170,10 +154,6 @@ public final class Permit implements SafePoint, AutoCloseable {
 
   boolean isSmall() {
     return small;
-  }
-
-  long cost() {
-    return (long) Math.ceil((1 + shareLeft) / 2 * fullCost) * (late ? 2 : 1);
   }
 
   /** Makes the work stop at its next safe point. */

@@ -5,7 +5,13 @@ import java.time.Duration;
 
 /** What a node's heavy work runs on. Tests replace it with one that spends virtual time. */
 public interface Processor {
-  Processor SYSTEM = new SystemProcessor();
+  Processor SYSTEM = new SystemProcessor(0);
+
+  /**
+   * For a process that serves nobody. Its usual work has the priority of its other threads, or on
+   * one core the compiler would have three quarters of a first check's time.
+   */
+  Processor DEDICATED = new SystemProcessor(WorkerThread.NICENESS);
 
   /**
    * Runs the work at once, on another thread.
@@ -17,7 +23,7 @@ public interface Processor {
   /** The safe point of one thread that works under this permit. */
   SafePoint safePoint(Permit permit);
 
-  /** How much work a trace of this size is, in the unit of backlogs: about 200 for a full run. */
+  /** How much work a trace of this size is, in MiB: about 200 for a full run. */
   long cost(long traceBytes);
 
   /** How much computing this process has really been given so far. */

@@ -33,13 +33,11 @@ public final class Scheduler {
   /**
    * How busy the node is.
    *
-   * @param backlog the uploads ahead of a new one, for each core, in MiB of trace; 0 while a core
-   *     has none
    * @param waiting work that has not been admitted yet
    * @param running work that has been, whether or not it has a core at this moment
    * @param idleCores cores with nothing at all to do, not even a search
    */
-  public record Load(long backlog, int waiting, int running, int idleCores, long memoryFree) {}
+  public record Load(int waiting, int running, int idleCores, long memoryFree) {}
 
   private final int cores;
   private final long memoryBytes;
@@ -78,7 +76,7 @@ public final class Scheduler {
     return readersAllowance;
   }
 
-  /** The size of the work on a trace, as the backlog counts it. */
+  /** The size of the work on a trace. */
   public long cost(long traceBytes) {
     return processor.cost(traceBytes);
   }
@@ -99,7 +97,7 @@ public final class Scheduler {
    * @param cost the size of the work, in MiB of trace
    */
   public Permit request(WorkClass workClass, ServiceHistory history, long memory, long cost) {
-    return add(workClass, history, memory, cost, false, isSmall(cost));
+    return add(workClass, history, memory, false, isSmall(cost));
   }
 
   /** The same, for work that has just been asked for. */
@@ -120,53 +118,31 @@ public final class Scheduler {
    * within that it goes before all checks, and pauses those that have begun.
    */
   public Permit requestToAcknowledge(long memory, long cost) {
-    return add(
-        WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, cost, true, isSmall(cost));
-  }
-
-  /** The same for so many small runs, which together pass large ones as each alone would. */
-  public Permit requestToAcknowledgeSmall(long memory, int runs) {
-    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, runs, true, true);
+    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, true, isSmall(cost));
   }
 
   private Permit add(
       WorkClass workClass,
       ServiceHistory history,
       long memory,
-      long cost,
       boolean acknowledges,
       boolean small) {
     long wanted = memory == Permit.ALL_MEMORY ? memory : Math.min(memory, memoryBytes);
     history.askedAs(workClass);
-    var permit = new Permit(this, clock, workClass, history, wanted, cost, acknowledges, small);
-    update(
-        () -> {
-          if (acknowledges && usesAllCores()) {
-            permits.stream().filter(p -> p.running && !p.acknowledges).forEach(Permit::markLate);
-          }
-          permits.add(permit);
-        });
+    var permit = new Permit(this, clock, workClass, history, wanted, acknowledges, small);
+    update(() -> permits.add(permit));
     return permit;
   }
 
   public synchronized Load load() {
-    List<Permit> uploads = permits.stream().filter(p -> p.workClass == WorkClass.UPLOAD).toList();
-    boolean free = uploads.size() < cores && uploads.stream().allMatch(p -> p.admitted);
-    long backlog = free ? 0 : Math.ceilDiv(uploads.stream().mapToLong(Permit::cost).sum(), cores);
     int waiting = (int) permits.stream().filter(p -> !p.admitted).count();
     int suspended =
         (int) permits.stream().filter(p -> p.workClass == WorkClass.SPARE && p.waitsForIo).count();
     return new Load(
-        backlog,
         waiting,
         permits.size() - waiting,
         Math.max(0, cores - (permits.size() - suspended)),
         Math.max(0, admission.freeMemory()));
-  }
-
-  /** Whether such work would be admitted at once, and would take nothing from work that is here. */
-  public synchronized boolean hasRoomFor(WorkClass workClass, long memory) {
-    return admission.hasRoomFor(workClass, memory);
   }
 
   /** The memory that no preemption can free at present, not even for an acknowledgement. */
@@ -202,15 +178,6 @@ public final class Scheduler {
             p ->
                 p.workClass == WorkClass.UPLOAD
                     && clock.hasElapsed(LATE_FROM, p.history.requestedAtNanos()));
-  }
-
-  /** For how long the oldest small run has been here, as a validation or a first check. */
-  public synchronized Duration longestSmallWait() {
-    return permits.stream()
-        .filter(p -> p.workClass == WorkClass.UPLOAD && p.isSmall())
-        .map(p -> clock.since(p.history.requestedAtNanos()))
-        .max(Comparator.naturalOrder())
-        .orElse(Duration.ZERO);
   }
 
   /** Whether a small run's first check has only just asked, and so may be about to end. */

@@ -37,9 +37,18 @@ final class SystemProcessor implements Processor {
    */
   private final Map<Integer, Executor> pools = new ConcurrentHashMap<>();
 
+  private final int favour;
+
+  /**
+   * @param favour is taken off every niceness
+   */
+  SystemProcessor(int favour) {
+    this.favour = favour;
+  }
+
   @Override
   public void start(Runnable work, int niceness) {
-    pools.computeIfAbsent(niceness, SystemProcessor::newPool).execute(work);
+    pools.computeIfAbsent(niceness - favour, SystemProcessor::newPool).execute(work);
   }
 
   private static Executor newPool(int niceness) {

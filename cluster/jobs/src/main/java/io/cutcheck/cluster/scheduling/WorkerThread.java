@@ -22,7 +22,7 @@ public final class WorkerThread {
 
   private static final Duration ASK_EVERY = Duration.ofMillis(200);
   private static final BooleanSupplier NEVER = () -> false;
-  private static final int NICENESS = 5;
+  static final int NICENESS = 5;
   private static final int SPARE_NICENESS = 12;
 
   private WorkerThread() {}

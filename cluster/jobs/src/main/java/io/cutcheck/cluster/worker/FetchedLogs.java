@@ -25,6 +25,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,11 @@ final class FetchedLogs implements RunLogs {
 
   private static final int SMALL_AT_ONCE_A_CORE = 4;
 
+  /** So long a wait for bytes is put down to the nodes, for which another worker would wait too. */
+  private static final int EXCUSED_STEPS = 100;
+
+  private static final Duration STEP = Duration.ofMillis(100);
+
   /** One of the two is null. */
   private record Copy(byte[] bytes, HashedFile file) {}
 
@@ -51,6 +59,8 @@ final class FetchedLogs implements RunLogs {
   private final ScratchFolder scratch;
   private final BackgroundTasks tasks;
   private final Map<FileSlice, Future<Copy>> copies = new ConcurrentHashMap<>();
+
+  private final AtomicLong excusedSteps = new AtomicLong();
 
   /** The next job's bytes come first, and don't share the wire with those of a later one. */
   private final Semaphore large;
@@ -79,6 +89,13 @@ final class FetchedLogs implements RunLogs {
             old == null || old.state() == Future.State.FAILED
                 ? tasks.submit(() -> fetch(logs))
                 : old);
+  }
+
+  /**
+   * The time so far in which jobs have waited for their logs, and that was not this worker's fault.
+   */
+  Duration timeExcused() {
+    return STEP.multipliedBy(excusedSteps.get());
   }
 
   /** Lets go of the logs of the jobs that are held no more. */
@@ -121,7 +138,15 @@ final class FetchedLogs implements RunLogs {
 
   private Copy await(FileSlice logs) throws IOException {
     try {
-      return prefetch(logs).get();
+      Future<Copy> copy = prefetch(logs);
+      for (int step = 0; step < EXCUSED_STEPS; step++) {
+        try {
+          return copy.get(STEP.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException stillComing) {
+          excusedSteps.incrementAndGet();
+        }
+      }
+      return copy.get();
     } catch (ExecutionException e) {
       throw new Unavailable("the logs can't be fetched: " + e.getCause().getMessage(), e);
     } catch (InterruptedException e) {

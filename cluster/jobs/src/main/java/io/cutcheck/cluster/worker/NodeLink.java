@@ -30,7 +30,7 @@ final class NodeLink {
   private static final Duration CONNECTING = Duration.ofSeconds(2);
   private static final Duration SHUNNED = Duration.ofSeconds(10);
 
-  /** No other node, and no later try, would answer otherwise. */
+  /** The node works, and does not take this call. */
   static final class Refused extends IOException {
     Refused(String message) {
       super(message);
@@ -94,9 +94,14 @@ final class NodeLink {
   <T> T call(URI node, Request request, Transport.BodyReader<T> reader) throws IOException {
     try {
       return exchange(node, request, reader);
+    } catch (Refused e) {
+      if (request.pass == null) {
+        failedAtNanos.put(node, clock.nanoTime());
+      }
+      throw e;
     } catch (IOException e) {
       failedAtNanos.put(node, clock.nanoTime());
-      throw e instanceof Refused ? e : new Unavailable(node + ": " + e.getMessage(), e);
+      throw new Unavailable(node + ": " + e.getMessage(), e);
     }
   }
 

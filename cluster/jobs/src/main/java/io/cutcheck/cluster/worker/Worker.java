@@ -55,7 +55,7 @@ public final class Worker implements AutoCloseable {
     var results = new RemoteResults(nodes, passes);
     var metrics = new CompositeMeterRegistry();
     long memory = settings.memoryBytes();
-    var scheduler = new Scheduler(settings.cores(), memory, Processor.SYSTEM, clock);
+    var scheduler = new Scheduler(settings.cores(), memory, Processor.DEDICATED, clock);
     var loader = new TraceLoader(logs, memory, Runtime.getRuntime().maxMemory());
     CheckOptions options =
         settings
@@ -86,7 +86,7 @@ public final class Worker implements AutoCloseable {
             queue,
             dispatcher,
             searches,
-            new PaceGauge(scheduler, clock)::isSlow,
+            new PaceGauge(scheduler, logs::timeExcused, clock)::isSlow,
             tasks);
     var capacity = Optional.of(new Capacity(Capacity.Kind.WORKER, settings.cores(), memory, false));
     leases.start(() -> capacity);

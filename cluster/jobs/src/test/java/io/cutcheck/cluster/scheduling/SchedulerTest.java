@@ -256,8 +256,7 @@ class SchedulerTest {
           scheduler.requestToAcknowledge(FULL_SIZE, 200);
           assertThat(scheduler.requestToAcknowledge(1, 128).awaitAdmission(Duration.ZERO))
               .isFalse();
-          assertThat(scheduler.requestToAcknowledgeSmall(1, 128).awaitAdmission(Duration.ZERO))
-              .isTrue();
+          assertThat(scheduler.requestToAcknowledge(1, 1).awaitAdmission(Duration.ZERO)).isTrue();
         });
   }
 

@@ -152,11 +152,13 @@ public final class WorkerRoutes {
     } else if (logs.blob().bytes() <= Pack.MOST_BYTES_A_PART) {
       byte[] bytes = store.bytes(logs);
       call.stream("application/octet-stream", bytes.length, out -> out.write(bytes));
-    } else if (!call.flag("checked")
-        && store.uncheckedCopy(logs).orElse(null) instanceof Path copy) {
-      send(call, copy);
-    } else {
+    } else if (call.flag("checked") || store.isShared()) {
       store.readOnce(logs, copy -> send(call, copy));
+    } else {
+      // A new run's third copy may be on its way, and must not be fetched a second time.
+      send(
+          call,
+          store.uncheckedCopy(logs).orElseThrow(() -> HttpProblem.notFound("such file here")));
     }
   }
 

@@ -23,11 +23,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +38,6 @@ public final class Peers {
 
   static final int COORDINATORS = 2;
 
-  private static final Duration POLL_STRAGGLERS = Duration.ofMillis(300);
   private static final Duration DISTRUST = Duration.ofSeconds(5);
   private static final Duration DOWNLOAD_SILENCE = Duration.ofSeconds(8);
   private static final long KNOCK_EVERY_NANOS = 400_000_000;
@@ -218,19 +215,6 @@ public final class Peers {
     return failed == null || clock.nanoTime() - failed > DISTRUST.toNanos();
   }
 
-  /** Up to so many other workers, at random. */
-  public List<Member> sample(int count) {
-    List<Member> workers = workers();
-    return tasks
-        .random()
-        .ints(workers.isEmpty() ? 0 : 8L * count, 0, Math.max(1, workers.size()))
-        .distinct()
-        .mapToObj(workers::get)
-        .filter(member -> !isSelf(member.id()) && trusts(member.id()))
-        .limit(count)
-        .toList();
-  }
-
   /** Whether it is away, and has been for less than this long as far as this node has seen. */
   public boolean leftWithin(String node, Duration time) {
     return find(node).isEmpty() && sinceLeaving(node).compareTo(time) < 0;
@@ -313,29 +297,6 @@ public final class Peers {
       throws IOException {
     byte[] json = HttpJson.MAPPER.writeValueAsBytes(body);
     return call(peer, path, json, timeout, in -> HttpJson.MAPPER.readValue(in, type));
-  }
-
-  /**
-   * Asks all these nodes at once, and returns the answers that come soon after the first. Each call
-   * should give up after {@link #POLL_TIMEOUT}.
-   */
-  public <T> List<T> poll(List<Member> nodes, Function<Member, T> ask) throws InterruptedException {
-    var arriving = new LinkedBlockingQueue<T>();
-    nodes.forEach(node -> tasks.once("polling a peer", () -> arriving.add(ask.apply(node))));
-    long deadline = clock.nanoTime() + POLL_TIMEOUT.toNanos();
-    var answers = new ArrayList<T>();
-    while (answers.size() < nodes.size()) {
-      T answer = clock.await(Duration.ofNanos(deadline - clock.nanoTime()), arriving::poll);
-      if (answer == null) {
-        break;
-      }
-      if (answers.isEmpty()) {
-        // Silence from all of them says that this node is the slow one, so time counts from here.
-        deadline = clock.nanoTime() + POLL_STRAGGLERS.toNanos();
-      }
-      answers.add(answer);
-    }
-    return answers;
   }
 
   /** A hint that may be lost. Returns at once. */

@@ -115,7 +115,10 @@ class SimulatedClusterTest {
           cluster.clock().sleep(Duration.ofSeconds(1));
           for (SimulatedNode node : cluster.nodes()) {
             for (int i = 0; i < 10; i++) {
-              node.peers().tell(node.peers().sample(1).getFirst(), "/peer/note/" + node.id());
+              node.peers()
+                  .tell(
+                      node.peers().all().get(cluster.random().nextInt(node.peers().all().size())),
+                      "/peer/note/" + node.id());
             }
           }
           cluster.clock().sleep(Duration.ofSeconds(1));
