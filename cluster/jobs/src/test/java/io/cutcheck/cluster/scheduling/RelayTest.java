@@ -74,7 +74,7 @@ class RelayTest {
             return null;
           });
     }
-    assertThat(scheduler.load()).isEqualTo(new Scheduler.Load(0, 0, 0, 1, 300));
+    assertThat(scheduler.load()).isEqualTo(new Scheduler.Load(0, 0, 1, 300));
   }
 
   private void loop(Relay relay, Permit permit, long bytesEach, AfterStep after) {

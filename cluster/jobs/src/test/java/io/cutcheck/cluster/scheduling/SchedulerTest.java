@@ -84,7 +84,7 @@ class SchedulerTest {
             }
           }
           node.all().forEach(SimulatedWork::await);
-          assertThat(node.scheduler().load()).isEqualTo(new Scheduler.Load(0, 0, 0, cores, MEMORY));
+          assertThat(node.scheduler().load()).isEqualTo(new Scheduler.Load(0, 0, cores, MEMORY));
         });
   }
 
