@@ -8,6 +8,8 @@ import io.cutcheck.cluster.jobs.JobProgress;
 final class Lease {
   static final long UNSENT = Long.MAX_VALUE;
 
+  private static final int COMPUTING = 2;
+
   final OpenJob job;
   final Taker taker;
 
@@ -54,9 +56,14 @@ final class Lease {
   boolean lags() {
     return switch (phase) {
       case STUCK, PAUSED, LATE -> true;
-      case WAITING, RUNNING -> taker.capacity.slow();
-      case LONG, ENDING -> false;
+      // On a slow machine any question proves long. A search gets helpers instead.
+      case WAITING, RUNNING, LONG -> taker.capacity.slow() && !isShared();
+      case ENDING -> false;
     };
+  }
+
+  private boolean isShared() {
+    return taker.needs.wanted().stream().anyMatch(it -> it.job().equals(ticket.check()));
   }
 
   /**
@@ -64,19 +71,21 @@ final class Lease {
    * short job both go on, and the first result wins.
    */
   boolean yieldsTo(Lease other) {
-    if (other.phase == Phase.LATE
-        || other.taker.capacity.slow() && other.phase != Phase.LONG && !isLong()) {
+    if (other.phase == Phase.LATE) {
       return false;
     }
+    if (other.taker.capacity.slow() != taker.capacity.slow() && phase != Phase.PAUSED) {
+      return taker.capacity.slow() && other.advance() >= advance() && advance() != COMPUTING;
+    }
     return other.advance() > advance()
-        || other.advance() == advance() && advance() != 2 && other.number < number;
+        || other.advance() == advance() && advance() != COMPUTING && other.number < number;
   }
 
   private int advance() {
     return switch (phase) {
       case STUCK, PAUSED -> 0;
       case WAITING -> 1;
-      case RUNNING, ENDING, LATE -> 2;
+      case RUNNING, ENDING, LATE -> COMPUTING;
       case LONG -> 3;
     };
   }
