@@ -68,10 +68,11 @@ record DeadEndReason(Trace trace, Question question, DeadEnd deadEnd) {
   }
 
   private String opening() {
+    String among = deadEnd.isOfSomeItems() ? ", of the few items that fail by themselves," : "";
     return deadEnd.length() == 0
         ? "No other operation has to come before it."
-        : "An order that gets as far as any has %d operation%s, and ends with:"
-            .formatted(deadEnd.length(), deadEnd.length() == 1 ? "" : "s");
+        : "An order that holds out as long as any has%s %d operation%s, and ends with:"
+            .formatted(among, deadEnd.length(), deadEnd.length() == 1 ? "" : "s");
   }
 
   private String closing() {

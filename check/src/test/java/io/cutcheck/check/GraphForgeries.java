@@ -16,11 +16,13 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomGraphQueries;
 import io.cutcheck.testkit.RandomGraphRuns;
 import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomServices;
 import io.cutcheck.verify.Verifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,7 +65,38 @@ final class GraphForgeries {
       Stream.generate(part < 2 ? queries::next : queries::fast).limit(8).forEach(forgeries::add);
       claims.addAll(forgeries.claims);
     }
+    RandomServices questions = new RandomServices(~seed);
+    for (int part = 0; part < 2; part++) {
+      RandomRun run = RandomServices.run(2L * seed + part, 3, part == 0 ? 10 : 14);
+      GraphForgeries forgeries = new GraphForgeries(run, loosen.apply(run), part == 0);
+      Stream.generate(questions::next)
+          .limit(6)
+          .forEach(it -> forgeries.addWithOrders(it, new Random(seed)));
+      claims.addAll(forgeries.claims);
+    }
     return claims;
+  }
+
+  /** Besides, the opposite status with orders, anchors and excerpts that are made up. */
+  private void addWithOrders(Question question, Random random) {
+    add(question);
+    Verdict verdict = subject.checker().check(question, WITH_PROOFS);
+    int events = subject.trace().events().count();
+    for (Outcome outcome :
+        verdict.status().isDecided()
+            ? opposites(question, verdict).limit(2).toList()
+            : List.<Outcome>of()) {
+      for (int tries = 0; tries < 3; tries++) {
+        int[] places = random.ints(random.nextInt(3 * events), 0, events).toArray();
+        Derivation steps =
+            outcome instanceof Outcome.Held
+                ? new Derivation.OrdersSearched(
+                    random.nextBoolean(), random.nextInt(events), Arrays.copyOf(places, tries))
+                : new Derivation.OperationOrders(
+                    new long[0], tries == 0 ? IntStream.range(0, events).toArray() : places);
+        claim(question, outcome, Proof.of(steps), false);
+      }
+    }
   }
 
   private void add(Question question) {

@@ -13,6 +13,7 @@ import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomGraphQueries;
 import io.cutcheck.testkit.RandomGraphRuns;
 import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomServices;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
@@ -31,8 +32,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
- * Plants a bug at each branch of {@code detect.graph} in turn. Certifying must stop every wrong
- * verdict.
+ * Plants a bug at each branch of {@code detect.graph} and {@code detect.history} in turn.
+ * Certifying must stop every wrong verdict.
  */
 @Tag("long")
 class PlantedGraphBugsTest {
@@ -59,7 +60,7 @@ class PlantedGraphBugsTest {
     Set<String> caught = ConcurrentHashMap.newKeySet();
     PlantedBugs.onTrialThreads(
         IntStream.range(0, sites.size())
-            .filter(bug -> sites.get(bug).packageName().equals("graph"))
+            .filter(bug -> sites.get(bug).packageName().matches("graph|history"))
             .boxed()
             .toList(),
         bug -> {
@@ -89,7 +90,14 @@ class PlantedGraphBugsTest {
             "EachBindingSolver",
             "SomeScheduleFails",
             "EveryScheduleFails",
-            "MarksInPast");
+            "MarksInPast",
+            "KeyHistories",
+            "OrderSearch",
+            "ScheduleSearch",
+            "RegisterMachine",
+            "TextMachine",
+            "QueueMachine",
+            "ModelCompiler");
   }
 
   /** Only wait-die has many edges at one node that end in another order than they began. */
@@ -107,6 +115,18 @@ class PlantedGraphBugsTest {
                         trace,
                         question,
                         new BruteForce(trace, question).status(question.query()))));
+    RandomRun calls = RandomServices.run(seed, 3, 11);
+    Trace history = calls.trace();
+    Stream.generate(new RandomServices(~seed)::next)
+        .limit(10)
+        .forEach(
+            question ->
+                examples.add(
+                    example(
+                        calls.recipe(),
+                        history,
+                        question,
+                        new BruteForce(history, question).status(question.query()))));
     GeneratedRun service =
         Generator.generate(
             Recipe.of(seed, 10, 500)

@@ -244,14 +244,17 @@ final class OrderSolver {
                         events ->
                             CutSchedules.withoutTicks(order.schedule(events), processes.size()))
                     .map(turns -> new Outcome.NamedSchedule(processes, turns)));
-    KeySearch search = failure.search;
+    KeySearch.Refutation found = failure.search.refutation();
+    int[] places = places();
     return new WholeQueryAnswer(
         new Outcome.Held(METHOD, witness),
         Optional.of(
             new Derivation.OrdersSearched(
-                search.failsRepeating(), search.anchor() < 0 ? -1 : places()[search.anchor()])),
+                found.repeating(),
+                found.anchor() < 0 ? -1 : places[found.anchor()],
+                KeyedMarks.mapped(found.excerpt(), row -> places[row]))),
         List.of(),
         List.of(),
-        Optional.of(new KeyFailure.NoOrder(search.deadEnd())));
+        Optional.of(new KeyFailure.NoOrder(found.deadEnd())));
   }
 }

@@ -3,14 +3,17 @@ package io.cutcheck.detect.history;
 import java.util.List;
 
 /**
- * Why a key is not linearizable: the answer that no order gets past, and an order that gets there.
+ * Why a key is not linearizable: the answer that no order gets past, and an order that fails only
+ * there.
  *
  * @param length how many operations that order has
  * @param last its last few
  * @param held the state after it, in words
  * @param blocked the operation that can't follow
+ * @param isOfSomeItems whether all that is about a few of a queue's items, which fail by themselves
  */
-public record DeadEnd(int length, List<Taken> last, String held, Taken blocked) {
+public record DeadEnd(
+    int length, List<Taken> last, String held, Taken blocked, boolean isOfSomeItems) {
   /**
    * One operation.
    *

@@ -2,37 +2,45 @@ package io.cutcheck.detect.history;
 
 import java.util.stream.IntStream;
 
-/** Of the prefixes that a search has given up, the shortest of those that got furthest. */
+/**
+ * Of the prefixes that a search has given up, the shortest of those that fail at the latest answer.
+ */
 final class Furthest {
   private static final int SHOWN = 5;
 
-  private int due = -1;
+  private int blocked = -1;
   private int length;
   private long state;
   private int[] last = {};
 
-  void offer(OrderPrefix prefix, long stateAfter) {
+  /**
+   * @param operation the answered one that can't follow
+   */
+  void offer(OrderPrefix prefix, long stateAfter, int operation) {
     int size = prefix.taken.size();
-    if (prefix.due() > due || prefix.due() == due && size < length) {
-      due = prefix.due();
+    if (operation > blocked || operation == blocked && size < length) {
+      blocked = operation;
       length = size;
       state = stateAfter;
-      last = new int[Math.min(SHOWN, size)];
-      prefix.taken.getElements(size - last.length, last, 0, last.length);
+      last = prefix.inOrder(Math.max(0, size - 4 * SHOWN));
     }
   }
 
   /** The operation that it could not take, or -1. */
-  int due() {
-    return due;
+  int blocked() {
+    return blocked;
   }
 
-  DeadEnd describe(KeyHistory history, Machine machine) {
+  DeadEnd describe(KeyHistory history, Machine machine, boolean isOfSomeItems) {
     Operations all = history.all();
     return new DeadEnd(
         length,
-        IntStream.of(last).mapToObj(it -> DeadEnd.Taken.of(all, history.rows()[it])).toList(),
+        IntStream.of(last)
+            .skip(Math.max(0, last.length - SHOWN))
+            .mapToObj(it -> DeadEnd.Taken.of(all, history.rows()[it]))
+            .toList(),
         machine.describe(state),
-        DeadEnd.Taken.of(all, history.rows()[due]));
+        DeadEnd.Taken.of(all, history.rows()[blocked]),
+        isOfSomeItems);
   }
 }

@@ -1,5 +1,9 @@
 package io.cutcheck.detect.history;
 
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
 /**
  * One key's operations, and which of them each <em>requires</em> to have taken effect before it.
  * Only answered ones are required. They come first, in about the order of their answers. An
@@ -22,6 +26,23 @@ public record KeyHistory(
   @FunctionalInterface
   public interface Requirement {
     boolean requires(int operation, int answered);
+  }
+
+  /** The history of just these operations, which ascend. */
+  KeyHistory only(int[] kept) {
+    IntUnaryOperator countBelow =
+        bound -> {
+          int found = Arrays.binarySearch(kept, bound);
+          return found < 0 ? ~found : found;
+        };
+    return new KeyHistory(
+        all,
+        IntStream.of(kept).map(it -> rows[it]).toArray(),
+        countBelow.applyAsInt(answered),
+        IntStream.of(kept).map(it -> from[it]).map(countBelow).toArray(),
+        IntStream.of(kept).map(it -> to[it]).map(countBelow).toArray(),
+        (operation, other) -> requires(kept[operation], kept[other]),
+        forAllSchedules);
   }
 
   boolean requires(int operation, int other) {

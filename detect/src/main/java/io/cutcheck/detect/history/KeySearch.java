@@ -3,6 +3,7 @@ package io.cutcheck.detect.history;
 import io.cutcheck.detect.history.OrderSearch.Mode;
 import io.cutcheck.query.meter.Meter;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -13,19 +14,27 @@ import java.util.stream.IntStream;
  * of the operations without an answer.
  */
 public final class KeySearch {
+  /** How many answers before the stall the first anchor lies. Each further one is twice as far. */
+  private static final int NEAREST_ANCHOR = 2;
+
+  private static final int NONE = -1;
+
   /**
-   * How many answers before the stall the first anchor lies. Each further one is four times as far.
+   * What has no order.
+   *
+   * @param repeating whether that is so even if operations without an answer may be repeated
+   * @param anchor the row of an operation such that what follows it fails alone; or -1
+   * @param excerpt the rows of some of a queue's operations that fail alone; or none
    */
-  private static final int NEAREST_ANCHOR = 4;
+  public record Refutation(boolean repeating, int anchor, int[] excerpt, DeadEnd deadEnd) {}
 
   private final KeyHistory history;
   private final Machine machine;
   private final boolean hasUnanswered;
   private final Set<Mode> finished = EnumSet.noneOf(Mode.class);
-  private Furthest furthest;
+  private Furthest furthest = new Furthest();
   private int[] order;
-  private boolean repeating;
-  private int anchor = -1;
+  private Refutation refutation;
 
   public KeySearch(KeyHistory history) {
     this.history = history;
@@ -37,7 +46,7 @@ public final class KeySearch {
 
   /** Only looks for an order. */
   public boolean passesQuickly(long patience, Meter meter) {
-    return findOrder(Mode.GREEDY, patience, meter) == SearchResult.PASSES;
+    return run(Mode.GREEDY, NONE, patience, meter) == SearchResult.PASSES;
   }
 
   /**
@@ -45,78 +54,78 @@ public final class KeySearch {
    * order that does for all.
    */
   public SearchResult search(long patience, Meter meter) {
-    if (!finished.contains(Mode.GREEDY)) {
-      SearchResult found = findOrder(Mode.GREEDY, patience, meter);
-      if (found == SearchResult.PASSES) {
-        return found;
-      }
-    }
-    if (!history.forAllSchedules() && failsAfterAnAnchor(patience, meter)) {
+    if (!finished.contains(Mode.GREEDY) && passesQuickly(patience, meter)) {
+      return SearchResult.PASSES;
+    } else if (!history.forAllSchedules()
+        && (failsInAnExcerpt(patience, meter) || failsAfterAnAnchor(patience, meter))) {
       return SearchResult.FAILS;
-    } else if (!hasUnanswered) {
-      return finished.contains(Mode.GREEDY) ? SearchResult.FAILS : SearchResult.STALLED;
-    } else if (machine.isFinite() && !finished.contains(Mode.REPEATING)) {
-      SearchResult found = refute(Mode.REPEATING, -1, patience, meter);
-      if (found == SearchResult.FAILS) {
-        return found;
-      } else if (found == SearchResult.PASSES) {
-        finished.add(Mode.REPEATING);
-      }
+    } else if (!hasUnanswered && !(machine instanceof QueueMachine)) {
+      return finished.contains(Mode.GREEDY) ? fails(false, NONE) : SearchResult.STALLED;
+    } else if (machine.isFinite()
+        && !finished.contains(Mode.REPEATING)
+        && run(Mode.REPEATING, NONE, patience, meter) == SearchResult.FAILS) {
+      return fails(true, NONE);
     }
-    return findOrder(Mode.EXACT, patience, meter);
+    SearchResult found = run(Mode.EXACT, NONE, patience, meter);
+    return found == SearchResult.FAILS ? fails(false, NONE) : found;
   }
 
-  private SearchResult findOrder(Mode mode, long patience, Meter meter) {
+  private SearchResult run(Mode mode, int anchor, long patience, Meter meter) {
     OrderSearch search = new OrderSearch(history, machine, mode, meter);
+    if (anchor != NONE) {
+      search.startAfter(anchor, furthest.blocked());
+    }
     SearchResult found = search.run(patience);
-    if (found != SearchResult.STALLED) {
+    if (anchor == NONE && found != SearchResult.STALLED) {
       finished.add(mode);
     }
-    if (found == SearchResult.PASSES) {
+    if (anchor == NONE && mode != Mode.REPEATING && found == SearchResult.PASSES) {
       order = search.order();
-    } else if (furthest == null || search.furthest().due() > furthest.due()) {
+    } else if (anchor == NONE
+        && found != SearchResult.PASSES
+        && (search.furthest().blocked() > furthest.blocked()
+            || found == SearchResult.FAILS && mode == Mode.EXACT)) {
       furthest = search.furthest();
     }
     return found;
   }
 
+  private SearchResult fails(boolean repeating, int anchor) {
+    DeadEnd deadEnd = history.forAllSchedules() ? null : furthest.describe(history, machine, false);
+    refutation =
+        new Refutation(
+            repeating, anchor == NONE ? NONE : history.rows()[anchor], new int[0], deadEnd);
+    return SearchResult.FAILS;
+  }
+
+  private boolean failsInAnExcerpt(long patience, Meter meter) {
+    Optional<QueueExcerpts.Excerpt> found =
+        machine instanceof QueueMachine queue && furthest.blocked() != NONE
+            ? new QueueExcerpts(history, queue, patience, meter).around(furthest.blocked())
+            : Optional.empty();
+    found.ifPresent(it -> refutation = new Refutation(false, NONE, it.part().rows(), it.deadEnd()));
+    return found.isPresent();
+  }
+
   private boolean failsAfterAnAnchor(long patience, Meter meter) {
-    for (int back = NEAREST_ANCHOR; back < furthest.due(); back *= 4) {
-      int start = furthest.due() - back;
-      while (start > 0 && machine.certainlyAfter(start) == Machine.REFUSED) {
-        start--;
+    Set<Mode> modes =
+        hasUnanswered && machine.isFinite()
+            ? EnumSet.of(Mode.REPEATING, Mode.EXACT)
+            : EnumSet.of(Mode.EXACT);
+    for (int back = NEAREST_ANCHOR; back < furthest.blocked(); back *= 2) {
+      int anchor = furthest.blocked() - back;
+      while (anchor > 0 && machine.certainlyAfter(anchor) == Machine.REFUSED) {
+        anchor--;
       }
-      if (start == 0) {
-        return false;
-      }
-      for (Mode mode :
-          hasUnanswered && machine.isFinite()
-              ? EnumSet.of(Mode.REPEATING, Mode.EXACT)
-              : EnumSet.of(Mode.EXACT)) {
-        SearchResult found = refute(mode, start, patience, meter);
-        if (found == SearchResult.FAILS) {
-          return true;
-        } else if (found == SearchResult.STALLED) {
-          return false;
+      for (Mode mode : modes) {
+        SearchResult found =
+            anchor == 0 ? SearchResult.STALLED : run(mode, anchor, patience, meter);
+        if (found != SearchResult.PASSES) {
+          return found == SearchResult.FAILS && fails(mode == Mode.REPEATING, anchor) == found;
         }
       }
     }
     return false;
-  }
-
-  private SearchResult refute(Mode mode, int start, long patience, Meter meter) {
-    OrderSearch search = new OrderSearch(history, machine, mode, meter);
-    if (start >= 0) {
-      search.startAfter(start, furthest.due());
-    }
-    SearchResult found = search.run(patience);
-    if (found == SearchResult.FAILS) {
-      repeating = mode == Mode.REPEATING;
-      anchor = start;
-      furthest =
-          search.furthest().due() > furthest.due() && start < 0 ? search.furthest() : furthest;
-    }
-    return found;
   }
 
   /** Once it passes, the rows of a linearization. */
@@ -124,18 +133,8 @@ public final class KeySearch {
     return order;
   }
 
-  /** Once it fails, whether it does so even if operations without an answer may be repeated. */
-  public boolean failsRepeating() {
-    return repeating;
-  }
-
-  /** Once it fails, the row of an operation such that what follows it fails alone; or -1. */
-  public int anchor() {
-    return anchor < 0 ? -1 : history.rows()[anchor];
-  }
-
   /** Once it fails. */
-  public DeadEnd deadEnd() {
-    return furthest.describe(history, machine);
+  public Refutation refutation() {
+    return refutation;
   }
 }

@@ -33,6 +33,19 @@ interface Machine {
     return REFUSED;
   }
 
+  /**
+   * The only state that it can take effect in, or {@link #REFUSED}. A machine that names any knows
+   * what is {@link #certainlyAfter} each change.
+   */
+  default long needs(int operation) {
+    return REFUSED;
+  }
+
+  /** True only of two that do the same. */
+  default boolean areAlike(int one, int other) {
+    return false;
+  }
+
   /** Equal for operations that do the same. */
   Object effectOf(int operation);
 

@@ -92,6 +92,12 @@ final class ModelMachine implements Machine {
   }
 
   @Override
+  public boolean areAlike(int one, int other) {
+    return all.shape(operations[one]).name().equals(all.shape(operations[other]).name())
+        && all.compareArguments(operations[one], operations[other]) == 0;
+  }
+
+  @Override
   public Object effectOf(int operation) {
     int row = operations[operation];
     return List.of(

@@ -12,7 +12,9 @@ import java.util.Arrays;
 final class OrderPrefix {
   final IntArrayList taken;
 
-  private final KeyHistory history;
+  private final Machine machine;
+  private final QueueGuide guide;
+  private final boolean[] isHidden;
   private final int[] from;
   private final boolean[] has;
   private final int[] next;
@@ -24,8 +26,13 @@ final class OrderPrefix {
   private int due;
   private long hash;
 
-  OrderPrefix(KeyHistory history) {
-    this.history = history;
+  /**
+   * @param guide is told of each change; null for none
+   */
+  OrderPrefix(KeyHistory history, Machine machine, QueueGuide guide) {
+    this.machine = machine;
+    this.guide = guide;
+    this.isHidden = new boolean[history.rows().length];
     this.end = history.answered();
     this.from = Arrays.copyOf(history.from(), end + 1);
     this.taken = new IntArrayList(end);
@@ -75,18 +82,47 @@ final class OrderPrefix {
     return from[next[operation]] <= due ? next[operation] : -1;
   }
 
-  /** The first operation from this one on that it lacks, and that another requires; or -1. */
-  int lackedBy(int operation, int start) {
-    for (int other = start; other < history.to()[operation]; other++) {
-      if (!has[other] && history.requires(operation, other)) {
-        return other;
+  /** The first answered operation that it lacks, in the order of their {@code from}; or -1. */
+  int firstLacking() {
+    return lackingAfter(end);
+  }
+
+  int lackingAfter(int operation) {
+    return next[operation] == end ? -1 : next[operation];
+  }
+
+  /** Its operations from a place on, each hidden one just before the last write that was taken. */
+  int[] inOrder(int start) {
+    int[] order = new int[taken.size() - start];
+    int free = order.length;
+    IntArrayList waiting = new IntArrayList();
+    for (int at = taken.size() - 1; at >= start; at--) {
+      int operation = taken.getInt(at);
+      if (isHidden[operation]) {
+        waiting.add(operation);
+        continue;
+      }
+      order[--free] = operation;
+      if (!waiting.isEmpty() && machine.overwrites(operation)) {
+        for (int hidden : waiting) {
+          order[--free] = hidden;
+        }
+        waiting.clear();
       }
     }
-    return -1;
+    return free == 0 ? order : Arrays.copyOfRange(order, free, order.length);
   }
 
   void take(int operation) {
+    take(operation, false);
+  }
+
+  void take(int operation, boolean hides) {
     taken.add(operation);
+    isHidden[operation] = hides;
+    if (guide != null) {
+      guide.note(operation, true);
+    }
     if (operation < end) {
       has[operation] = true;
       hash ^= HashCommon.murmurHash3(operation + 1L);
@@ -101,6 +137,9 @@ final class OrderPrefix {
   void shortenTo(int length) {
     while (taken.size() > length) {
       int operation = taken.popInt();
+      if (guide != null) {
+        guide.note(operation, false);
+      }
       if (operation < end) {
         has[operation] = false;
         hash ^= HashCommon.murmurHash3(operation + 1L);

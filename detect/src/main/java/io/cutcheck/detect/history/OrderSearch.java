@@ -6,18 +6,22 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * Searches depth first for a linearization of one key, after Wing and Gong, and Lowe ("Testing for
  * linearizability", 2017). Each operation is tried as late as it can be, and one that only looks is
- * taken as soon as it fits, which loses nothing. A prefix is given up if one with the same answered
- * operations and state has been. It is known by a hash, so only the checker's word makes a failure
- * certain. Cost: linear in the operations, and exponential in how many are concurrent.
+ * taken as soon as it fits, which loses nothing. In one schedule, a write that nothing finds need
+ * not be placed in advance: when it is due, it is <em>hidden</em> just before the last write, if it
+ * was open then. A prefix is given up if one with the same answered operations and state has been.
+ * It is known by a hash, so only the checker's word makes a failure certain. Cost: linear in the
+ * operations, and exponential in how many are concurrent.
  */
 final class OrderSearch {
   static final int MOST_KEPT = EngineLimits.GENERATED_ROWS;
 
   private static final int STEPS_PER_MOVE = 12;
+  private static final int STEPS_PER_ENTRY = 60;
   private static final int NONE = -1;
 
   // A prefix tries its moves in stages. The last three are of operations without an answer.
@@ -42,18 +46,25 @@ final class OrderSearch {
   private final Meter meter;
   private final OrderPrefix prefix;
   private final Unanswered unanswered;
-  private final boolean[] looks;
+  private final Shortcuts shortcuts;
+  private final Lookers lookers;
+  private final Furthest furthest = new Furthest();
+  private final boolean isOneSchedule;
+
+  /** Null, but for a greedy search of a queue. */
+  private final QueueGuide guide;
 
   /**
-   * By the hash of a prefix that is given up, its last entry. An entry is a use, and the one
+   * By the hash of a prefix that is given up, its last entry: a use, a last write, and the entry
    * before.
    */
   private final Long2IntOpenHashMap givenUp = new Long2IntOpenHashMap();
 
-  private final IntArrayList entries = IntArrayList.of(0, 0);
-  private final IntArrayList owed = new IntArrayList();
+  private final IntArrayList entries = IntArrayList.of(0);
 
-  /** For each shorter prefix on the way: its length, stage and cursor; and its state. */
+  /**
+   * For each shorter prefix on the way: its length, stage, cursor and last write; and its state.
+   */
   private final IntArrayList frames = new IntArrayList();
 
   private final LongArrayList states = new LongArrayList();
@@ -61,15 +72,15 @@ final class OrderSearch {
   private long state;
   private int stage;
   private int cursor;
-  private long steps;
 
-  /** The anchor, if the search starts after one. */
+  /** What was due when the prefix took its last write. */
+  private int lastWrite = NONE;
+
+  private long steps;
   private int anchor = NONE;
 
   /** It passes once all before this one are taken. */
   private int goal;
-
-  private final Furthest furthest = new Furthest();
 
   OrderSearch(KeyHistory history, Machine machine, Mode mode, Meter meter) {
     meter.charge(4L * history.rows().length);
@@ -77,14 +88,17 @@ final class OrderSearch {
     this.machine = machine;
     this.mode = mode;
     this.meter = meter;
-    this.prefix = new OrderPrefix(history);
+    this.guide =
+        mode == Mode.GREEDY && machine instanceof QueueMachine queue
+            ? new QueueGuide(history, queue)
+            : null;
+    this.prefix = new OrderPrefix(history, machine, guide);
     this.unanswered = new Unanswered(history, machine);
+    this.shortcuts = new Shortcuts(history, machine, prefix, this::isOptional);
+    this.lookers = new Lookers(history, machine, prefix, this::isOptional);
+    this.isOneSchedule = Arrays.equals(history.from(), history.to());
     this.state = machine.start();
     this.goal = history.answered();
-    this.looks = new boolean[history.answered()];
-    for (int operation = 0; operation < looks.length; operation++) {
-      looks[operation] = machine.onlyLooks(operation);
-    }
   }
 
   /**
@@ -115,8 +129,8 @@ final class OrderSearch {
    */
   SearchResult run(long patience) {
     int best = NONE;
-    long bestAt = 0;
-    boolean isAlive = takeLookers();
+    long bestAt = meter.used();
+    boolean isAlive = lookers.takeAll(state);
     while (!isAlive || prefix.due() < goal) {
       if (isAlive && prefix.due() > best) {
         best = prefix.due();
@@ -124,10 +138,13 @@ final class OrderSearch {
       } else if (meter.used() - bestAt > patience) {
         return SearchResult.STALLED;
       }
-      meter.charge(STEPS_PER_MOVE + steps * (1 + machine.cost(state)));
+      meter.charge(
+          STEPS_PER_MOVE + shortcuts.steps + (steps + lookers.steps) * (1 + machine.cost(state)));
       steps = 0;
+      shortcuts.steps = 0;
+      lookers.steps = 0;
       if (isAlive && move()) {
-        isAlive = takeLookers() && !isGivenUp();
+        isAlive = lookers.takeAll(state) && !isGivenUp() && !starves();
       } else if (frames.isEmpty()) {
         return SearchResult.FAILS;
       } else {
@@ -140,15 +157,19 @@ final class OrderSearch {
 
   /** Once it has passed, the rows of its order. */
   int[] order() {
-    return prefix.taken.intStream().map(it -> history.rows()[it]).toArray();
+    int[] order = prefix.inOrder(0);
+    Arrays.setAll(order, at -> history.rows()[order[at]]);
+    return order;
   }
 
-  private void advance(int operation, long next) {
+  private void advance(int operation, long next, boolean hides) {
     frames.add(prefix.taken.size());
     frames.add(stage);
     frames.add(cursor);
+    frames.add(lastWrite);
     states.add(state);
-    prefix.take(operation);
+    lastWrite = isOneSchedule && !hides && machine.overwrites(operation) ? prefix.due() : lastWrite;
+    prefix.take(operation, hides);
     state = next;
     stage = DUE;
     cursor = 0;
@@ -156,6 +177,7 @@ final class OrderSearch {
 
   private void retreat() {
     state = states.popLong();
+    lastWrite = frames.popInt();
     cursor = frames.popInt();
     stage = frames.popInt();
     prefix.shortenTo(frames.popInt());
@@ -168,7 +190,7 @@ final class OrderSearch {
   private boolean move() {
     int due = prefix.due();
     while (stage == DUE && cursor < 2) {
-      if (cursor++ == 0 ? tryAnswered(due) : trySkipping(due)) {
+      if (cursor++ == 0 ? tryAnswered(due) : tryPassingOver(due)) {
         return true;
       }
     }
@@ -189,9 +211,11 @@ final class OrderSearch {
       cursor = 0;
     }
     for (; stage <= FOR_UNANSWERED; stage++, cursor = 0) {
-      while (cursor < unanswered.groups.length
-          && history.from()[unanswered.groups[cursor][0]] <= due) {
-        if (tryUnanswered(cursor++)) {
+      for (int group = unanswered.groupFrom(cursor, due);
+          group != NONE;
+          group = unanswered.groupFrom(cursor, due)) {
+        cursor = group + 1;
+        if (tryUnanswered(group)) {
           return true;
         }
       }
@@ -200,19 +224,24 @@ final class OrderSearch {
   }
 
   private boolean tryAnswered(int operation) {
-    long next = looks[operation] ? Machine.REFUSED : after(state, operation);
-    if (next == Machine.REFUSED || !isFree(operation)) {
+    long next = machine.onlyLooks(operation) ? Machine.REFUSED : allowedAfter(operation);
+    boolean isEarly = isOneSchedule && operation != prefix.due();
+    if (next == Machine.REFUSED
+        || isEarly
+            && (machine.overwrites(operation) && stageThatWants(next, FOR_UNANSWERED) == NONE
+                || shortcuts.hasEarlierTwin(operation))) {
       return false;
     }
-    advance(operation, next);
+    advance(operation, next, false);
     return true;
   }
 
-  private boolean trySkipping(int operation) {
-    if (!isOptional(operation)) {
+  private boolean tryPassingOver(int operation) {
+    if (!isOptional(operation)
+        && !(machine.overwrites(operation) && history.from()[operation] <= lastWrite)) {
       return false;
     }
-    advance(operation, state);
+    advance(operation, state, true);
     return true;
   }
 
@@ -222,37 +251,47 @@ final class OrderSearch {
 
   private boolean tryUnanswered(int group) {
     int operation = unanswered.next(group);
-    long next = operation == NONE ? Machine.REFUSED : after(state, operation);
-    if (next == Machine.REFUSED
-        || next == state
-        || !isFree(operation)
-        || stageThatWants(next) != stage) {
+    long next = allowedAfter(operation);
+    if (next == Machine.REFUSED || next == state || stageThatWants(next, stage) != stage) {
       return false;
     }
     if (mode != Mode.REPEATING) {
       unanswered.use(group);
     }
-    advance(operation, next);
+    advance(operation, next, false);
     return true;
   }
 
-  /** An operation without an answer can be left out, unless the next one depends on the state. */
-  private int stageThatWants(long next) {
+  private long allowedAfter(int operation) {
+    steps++;
+    long next =
+        guide != null && guide.forbids(operation, state, prefix.due())
+            ? Machine.REFUSED
+            : machine.after(state, operation);
+    return next == Machine.REFUSED || lookers.lackedBy(operation, prefix.due()) != NONE
+        ? Machine.REFUSED
+        : next;
+  }
+
+  /**
+   * The first stage, up to the last, that has an operation which could find a state. What is not
+   * due can be put off unless the next operation does.
+   */
+  private int stageThatWants(long next, int last) {
     if (wants(prefix.due(), next)) {
       return FOR_DUE;
     }
-    for (int open = stage > FOR_DUE ? prefix.firstOpen() : NONE;
+    for (int open = last > FOR_DUE ? prefix.firstOpen() : NONE;
         open != NONE;
         open = prefix.openAfter(open)) {
       if (wants(open, next)) {
         return FOR_OPEN;
       }
     }
-    for (int group = 0; stage > FOR_OPEN && group < unanswered.groups.length; group++) {
-      int first = unanswered.groups[group][0];
-      if (history.from()[first] > prefix.due()) {
-        break;
-      } else if (wants(first, next)) {
+    for (int group = last > FOR_OPEN ? unanswered.groupFrom(0, prefix.due()) : NONE;
+        group != NONE;
+        group = unanswered.groupFrom(group + 1, prefix.due())) {
+      if (wants(unanswered.next(group), next)) {
         return FOR_UNANSWERED;
       }
     }
@@ -260,64 +299,19 @@ final class OrderSearch {
   }
 
   private boolean wants(int operation, long next) {
-    return after(next, operation) != Machine.REFUSED && !machine.overwrites(operation);
-  }
-
-  private long after(long from, int operation) {
     steps++;
-    return machine.after(from, operation);
+    return !machine.overwrites(operation) && machine.after(next, operation) != Machine.REFUSED;
   }
 
-  private boolean isFree(int operation) {
-    return lackedBy(operation, prefix.due()) == NONE;
-  }
-
-  private int lackedBy(int operation, int start) {
-    int lacked = prefix.lackedBy(operation, start);
-    while (lacked != NONE && isOptional(lacked)) {
-      lacked = prefix.lackedBy(operation, lacked + 1);
+  /** Whether the last move has left a state, or hidden one, that can't come again in time. */
+  private boolean starves() {
+    int moved = prefix.taken.getInt(frames.getInt(frames.size() - 4));
+    long lost = states.topLong() != state ? states.topLong() : machine.certainlyAfter(moved);
+    int starved = lost == state || lost == Machine.REFUSED ? NONE : shortcuts.starved(lost);
+    if (starved == NONE || starved >= goal) {
+      return false;
     }
-    steps += Math.max(0, (lacked == NONE ? history.to()[operation] : lacked) - start);
-    return lacked;
-  }
-
-  /** False if one was taken together with another that could not be. */
-  private boolean takeLookers() {
-    owed.clear();
-    for (boolean again = true; again; ) {
-      again = false;
-      boolean hasWaited = false;
-      for (int open = prefix.firstOpen(); open != NONE; open = prefix.openAfter(open)) {
-        if (looks[open] && after(state, open) != Machine.REFUSED) {
-          if (mayLook(open)) {
-            prefix.take(open);
-            again = hasWaited;
-          } else {
-            hasWaited = true;
-          }
-        }
-      }
-    }
-    for (int at = 0; at < owed.size(); at++) {
-      if (!prefix.has(owed.getInt(at))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Those that look at one state may do so in any order, so each schedule can have its own. */
-  private boolean mayLook(int operation) {
-    int before = owed.size();
-    for (int other = lackedBy(operation, prefix.due());
-        other != NONE;
-        other = lackedBy(operation, other + 1)) {
-      if (!history.forAllSchedules() || !looks[other] || after(state, other) == Machine.REFUSED) {
-        owed.size(before);
-        return false;
-      }
-      owed.add(other);
-    }
+    furthest.offer(prefix, state, starved);
     return true;
   }
 
@@ -326,20 +320,24 @@ final class OrderSearch {
   }
 
   private void giveUp() {
-    furthest.offer(prefix, state);
-    if (entries.size() == 2 * MOST_KEPT) {
+    furthest.offer(prefix, state, prefix.due());
+    if (entries.size() > 3 * MOST_KEPT) {
       throw new SearchTooLarge();
     }
     int earlier = givenUp.put(hash(), entries.size());
     entries.add(unanswered.present());
+    entries.add(lastWrite);
     entries.add(earlier);
-    steps += 8;
+    shortcuts.steps += STEPS_PER_ENTRY;
   }
 
   private boolean isGivenUp() {
-    for (int entry = givenUp.get(hash()); entry != 0; entry = entries.getInt(entry + 1)) {
-      int work = mode == Mode.EXACT ? unanswered.covers(entries.getInt(entry)) : 1;
-      steps += Math.abs(work);
+    for (int entry = givenUp.get(hash()); entry != 0; entry = entries.getInt(entry + 2)) {
+      int work =
+          lastWrite > entries.getInt(entry + 1)
+              ? -1
+              : mode == Mode.EXACT ? unanswered.covers(entries.getInt(entry)) : 1;
+      shortcuts.steps += Math.abs(work);
       if (work > 0) {
         return true;
       }

@@ -86,6 +86,18 @@ final class RegisterMachine implements Machine {
   }
 
   @Override
+  public long needs(int operation) {
+    return ensures[operation] ? REFUSED : Math.max(REFUSED, finds[operation]);
+  }
+
+  @Override
+  public boolean areAlike(int one, int other) {
+    return finds[one] == finds[other]
+        && stores[one] == stores[other]
+        && ensures[one] == ensures[other];
+  }
+
+  @Override
   public Object effectOf(int operation) {
     return List.of(finds[operation], stores[operation], ensures[operation]);
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.detect.history;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,9 +16,11 @@ final class Unanswered {
   static final int ROOT = 0;
 
   /** In the order in which their first members are called. */
-  final int[][] groups;
+  private final int[][] groups;
 
   private final int[] used;
+  private final int[] from;
+  private final BitSet unspent = new BitSet();
 
   // By node.
   private final IntArrayList parents = IntArrayList.of(ROOT);
@@ -43,11 +46,22 @@ final class Unanswered {
             });
     this.groups = alike.values().stream().map(IntArrayList::toIntArray).toArray(int[][]::new);
     this.used = new int[groups.length];
+    this.from = history.from();
+    unspent.set(0, groups.length);
   }
 
-  /** The group's first member that is not used, or -1. */
+  /**
+   * The first group from this one on that is not used up, unless it is called after the due
+   * operation; or -1.
+   */
+  int groupFrom(int start, int due) {
+    int group = unspent.nextSetBit(start);
+    return group >= 0 && from[groups[group][0]] <= due ? group : -1;
+  }
+
+  /** The first member of such a group that is not used. */
   int next(int group) {
-    return used[group] < groups[group].length ? groups[group][used[group]] : -1;
+    return groups[group][used[group]];
   }
 
   void use(int group) {
@@ -57,12 +71,15 @@ final class Unanswered {
     parents.add(present());
     groupOfNode.add(group);
     countOfNode.add(++used[group]);
+    unspent.set(group, used[group] < groups[group].length);
     depths.add(path.size());
     path.add(parents.size() - 1);
   }
 
   void giveBack() {
-    used[groupOfNode.getInt(path.popInt())]--;
+    int group = groupOfNode.getInt(path.popInt());
+    used[group]--;
+    unspent.set(group);
   }
 
   int present() {

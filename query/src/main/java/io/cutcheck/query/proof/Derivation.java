@@ -177,8 +177,9 @@ public sealed interface Derivation {
    *
    * @param repeating whether they fail even if those without an answer may take effect many times
    * @param anchor an operation such that what follows it fails alone, by its place; or -1
+   * @param excerpt some operations of a queue whose values fail alone; or none
    */
-  record OrdersSearched(boolean repeating, int anchor) implements Derivation {}
+  record OrdersSearched(boolean repeating, int anchor, int[] excerpt) implements Derivation {}
 
   /**
    * Each of these events that answer is, or is before, the event that calls in the same place. No

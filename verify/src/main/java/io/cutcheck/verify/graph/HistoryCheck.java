@@ -7,6 +7,7 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.verify.history.Invocation;
 import io.cutcheck.verify.history.KeyCheck;
+import io.cutcheck.verify.history.QueueSemantics;
 import io.cutcheck.verify.history.Semantics;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Settles claims about a {@code not linearizable}. All but {@link #isValid} need it to be valid. A
@@ -122,16 +124,25 @@ public final class HistoryCheck {
 
   private boolean hasNoOrder(int key, Order order, Optional<Derivation> derivation) {
     KeyCheck check = check(key, order);
-    if (derivation.orElse(null)
-        instanceof Derivation.OrdersSearched(boolean repeating, int place)) {
-      Optional<Invocation> anchor =
-          Optional.of(place)
-              .filter(it -> it >= 0 && it < history.all.size())
-              .map(history.all::get)
-              .filter(it -> it.key() == key);
-      return check.hasNoOrder(repeating, anchor) || check.hasNoOrder();
+    if (derivation.orElse(null) instanceof Derivation.OrdersSearched hint) {
+      List<Invocation> excerpt =
+          QueueSemantics.excerpt(history.byKey.get(key), named(key, hint.excerpt()));
+      if (excerpt.isEmpty()
+          ? check.hasNoOrder(hint.repeating(), named(key, hint.anchor()).stream().findFirst())
+          : check(excerpt, order).hasNoOrder()) {
+        return true;
+      }
     }
     return check.hasNoOrder();
+  }
+
+  /** Those at these places that are of the key. */
+  private List<Invocation> named(int key, int... places) {
+    return IntStream.of(places)
+        .filter(it -> it >= 0 && it < history.all.size())
+        .mapToObj(history.all::get)
+        .filter(it -> it.key() == key)
+        .toList();
   }
 
   private RegisterCheck registers() {
@@ -147,7 +158,10 @@ public final class HistoryCheck {
   }
 
   private KeyCheck check(int key, Order order) {
-    List<Invocation> operations = history.byKey.get(key);
+    return check(history.byKey.get(key), order);
+  }
+
+  private KeyCheck check(List<Invocation> operations, Order order) {
     return new KeyCheck(
         operations, Semantics.of(form, operations, run, scope.meter()), order, scope.meter());
   }

@@ -62,6 +62,7 @@ record Explanations(
               new Explanation(next.state, next.early, null), _ -> new ArrayList<>(1));
       meter.charge(
           STEPS_EACH
+              + semantics.sizeOf(next.state)
               + 2L * open.awaited.size()
               + (1L + rivals.size()) * (1 + next.spent.size() / 4));
       if (seen.size() + waiting.size() > MOST_AT_ONCE) {

@@ -41,6 +41,11 @@ public interface Semantics {
     return List.of(operation.shape().name(), LongList.of(operation.arguments()));
   }
 
+  /** The steps that it takes to hash a state. */
+  default int sizeOf(Object state) {
+    return 0;
+  }
+
   /** Whether repeating operations leads to only finitely many states. */
   boolean isBounded();
 }
