@@ -37,6 +37,7 @@ class ImportJepsenTest {
           0 ok write 1; 0 ok write nil; 1 ok read nil                                @ --initial=1 @
           0 ok read 0; 0 ok cas [0 1]; 0 ok read nil                                 @ --initial=0 @
           0 ok read 0                                                                @ --workload=cas-register @ not linearizable
+          0 invoke write nil; 0 +ok write 3; 1 ok read 3                             @ @
           0 fail write 3; 1 ok read 3                                                @ @ not linearizable
           0 ok write 1; 1 fail cas [1 2]                                             @ @
           0 ok write 1; 1 fail cas [1 2] :error [:precondition-failed "no"]          @ @ no order allows differs(1)

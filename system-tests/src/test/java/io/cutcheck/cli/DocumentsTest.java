@@ -67,6 +67,7 @@ class DocumentsTest {
         "docs/diagnosing.md",
         "docs/cookbook.md",
         "docs/inspecting.md",
+        "docs/jepsen.md",
         "docs/writing-logs.md"
       })
   void commandsPrintWhatTheDocumentShows(String path) throws Exception {

@@ -61,7 +61,12 @@ final class EventLog implements AutoCloseable {
             json.writeObjectFieldStart("set");
           }
           sets = true;
-          json.writeObjectField(name, value);
+          json.writeFieldName(name);
+          switch (value) {
+            case Long number -> json.writeNumber(number);
+            case String text -> json.writeString(text);
+            default -> json.writeObject(value);
+          }
         }
       }
       if (sets) {

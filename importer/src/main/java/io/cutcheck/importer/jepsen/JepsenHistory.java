@@ -73,13 +73,16 @@ record JepsenHistory(
 
   private static ClientCall call(HistoryEntry first, HistoryEntry last, int began, int ended)
       throws ImportException {
+    String function = Objects.requireNonNullElse(first.function(), "txn");
+    // A client may choose what it writes only when it does so.
+    boolean isLate = first.value() == null && !WITHOUT_ARGUMENT.contains(function);
     var call =
         new ClientCall(
             (Long) first.process(),
-            Objects.requireNonNullElse(first.function(), "txn"),
+            function,
             last.type() == Type.INVOKE ? Type.INFO : last.type(),
             first.key(),
-            first.value(),
+            isLate && last.type() == Type.OK ? last.value() : first.value(),
             last.type() == Type.OK ? last.value() : null,
             last.error(),
             began,
