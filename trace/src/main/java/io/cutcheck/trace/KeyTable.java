@@ -28,7 +28,9 @@ final class KeyTable {
   // These hold keys plus one. Log indexes and counters find theirs without a hash.
   private int[] byText = new int[8];
   private int[] direct = new int[DIRECT_SLOTS_A_KEY * 8];
-  private int[] hashed = new int[16];
+
+  /** Two words for each slot, so that a probe misses the cache once: key plus one, and integer. */
+  private long[] hashed = new long[2 * 16];
 
   /** By key, the patch that named it last. */
   private long[] lastPatch = new long[8];
@@ -88,7 +90,7 @@ final class KeyTable {
   int find(long integer) {
     return (integer >= 0 && integer < direct.length
             ? direct[(int) integer]
-            : hashed[slotOf(integer)])
+            : (int) hashed[slotOf(integer)])
         - 1;
   }
 
@@ -105,8 +107,11 @@ final class KeyTable {
 
   private int addInteger(long integer) {
     int key = add(integer);
-    if (2 * hashedCount >= hashed.length) {
-      rehash(direct.length, 4 * hashed.length);
+    long most = Math.min((long) DIRECT_SLOTS_A_KEY * size, MOST_DIRECT_SLOTS);
+    if (integer >= direct.length && integer < most / 2) {
+      rehash(2 * (int) integer, hashed.length);
+    } else if (4 * hashedCount >= hashed.length) {
+      rehash(direct.length, 2 * hashed.length);
     } else {
       place(key);
     }
@@ -118,26 +123,14 @@ final class KeyTable {
       spellings = Arrays.copyOf(spellings, 2 * size);
       lastPatch = Arrays.copyOf(lastPatch, 2 * size);
       contents = Arrays.copyOf(contents, 4 * size);
-      growDirectPart();
     }
     spellings[size] = spelling;
     return size++;
   }
 
-  /** Only if that takes in an integer that is hashed. */
-  private void growDirectPart() {
-    int length = (int) Math.min((long) DIRECT_SLOTS_A_KEY * size, MOST_DIRECT_SLOTS);
-    for (int entry : hashed) {
-      if (entry != 0 && spellings[entry - 1] >= 0 && spellings[entry - 1] < length) {
-        rehash(length, hashed.length);
-        return;
-      }
-    }
-  }
-
-  private void rehash(int directSlots, int hashedSlots) {
+  private void rehash(int directSlots, int hashedWords) {
     direct = directSlots == direct.length ? direct : new int[directSlots];
-    hashed = new int[hashedSlots];
+    hashed = new long[hashedWords];
     hashedCount = 0;
     for (int key = isText.nextClearBit(0); key < size; key = isText.nextClearBit(key + 1)) {
       place(key);
@@ -149,17 +142,19 @@ final class KeyTable {
     if (integer >= 0 && integer < direct.length) {
       direct[(int) integer] = key + 1;
     } else {
-      hashed[slotOf(integer)] = key + 1;
+      int slot = slotOf(integer);
+      hashed[slot] = key + 1;
+      hashed[slot + 1] = integer;
       hashedCount++;
     }
   }
 
   /** The slot that holds the integer, or the empty one where it belongs. */
   private int slotOf(long integer) {
-    int mask = hashed.length - 1;
+    int mask = hashed.length - 2;
     int slot = (int) (ByteWords.hash(integer, 0) >>> 32) & mask;
-    while (hashed[slot] != 0 && spellings[hashed[slot] - 1] != integer) {
-      slot = slot + 1 & mask;
+    while (hashed[slot] != 0 && hashed[slot + 1] != integer) {
+      slot = slot + 2 & mask;
     }
     return slot;
   }

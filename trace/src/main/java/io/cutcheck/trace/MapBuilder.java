@@ -125,14 +125,16 @@ final class MapBuilder {
       int key = (int) writes[at];
       long value = writes[at + 1];
       int slot = 2 * (key ^ key >> 31);
-      long presence = key < 0 ? 0 : present;
-      boolean wasPresent = contents[slot] == present;
-      if (key < 0 ? wasPresent : !wasPresent || contents[slot + 1] != value) {
-        contents[slot] = presence;
-        contents[slot + 1] = value;
-        writes[kept++] = writes[at];
-        writes[kept++] = value;
-      }
+      // Puts and removals alternate unpredictably, so there is no branch. An absent key has 0.
+      long presence = present & ~(key >> 31);
+      long stale = contents[slot] ^ present;
+      long wasPresent = ~(stale | -stale) >> 63;
+      long change = presence ^ present & wasPresent | value ^ contents[slot + 1] & wasPresent;
+      contents[slot] = presence;
+      contents[slot + 1] = value;
+      writes[kept] = writes[at];
+      writes[kept + 1] = value;
+      kept += (int) ((change | -change) >>> 63) << 1;
     }
     int added = (kept - replayed) / 2;
     end = kept;
