@@ -131,6 +131,8 @@ class EarlyAnswersTest {
     early("PUT", "/v1/runs/stray", tar(Map.of("a.jsonl", VALID, "b.log", VALID))).is(422);
     early("PUT", "/v1/runs/junk", "no tar".getBytes(UTF_8)).is(202);
     api.get("/v1/runs/junk/validation?wait=60").is(422);
+    early("PUT", "/v1/runs/empty", new byte[0]).is(202);
+    api.get("/v1/runs/empty/validation?wait=60").is(422);
   }
 
   @ParameterizedTest

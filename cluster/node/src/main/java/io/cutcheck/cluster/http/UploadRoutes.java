@@ -94,9 +94,7 @@ public final class UploadRoutes {
     if (run == null) {
       throw lookup.gone(name, hash);
     }
-    if (!run.isValidated()) {
-      ResourceLookup.withLogs(run);
-    }
+
     call.reply(
         200,
         HttpJson.MAPPER

@@ -75,7 +75,8 @@ public record PackPipeline(UploadInspector inspector, UploadRecorder recorder) {
       }
       RunSource logs = RunSource.ofTar(request.run(), tar);
       UploadInspector.Outline outline = inspector.inspect(request, logs);
-      if (found != null && outline == UploadInspector.Outline.FAULTY) {
+      // It may be no tar, and a rebuild could then not find the parts of its pack.
+      if (outline.isFaulty()) {
         return Optional.empty();
       }
       String digest =

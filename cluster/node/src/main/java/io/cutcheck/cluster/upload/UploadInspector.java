@@ -14,6 +14,10 @@ public record UploadInspector(LargerNodes nodes) {
   record Outline(long memoryGuess, Map<String, String> manifestTags) {
     /** For logs in which their job is sure to find a fault. */
     static final Outline FAULTY = new Outline(0, Map.of());
+
+    boolean isFaulty() {
+      return equals(FAULTY);
+    }
   }
 
   /**

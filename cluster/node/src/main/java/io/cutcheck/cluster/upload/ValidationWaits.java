@@ -4,6 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.run.RejectedRuns;
@@ -11,13 +14,13 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 
 /** Lets a client's call wait until a run is validated or rejected, whichever machine reads it. */
 public final class ValidationWaits {
@@ -31,11 +34,11 @@ public final class ValidationWaits {
    *
    * @param run null if it has gone
    * @param problems null unless it was rejected
-   * @param awaited if only nodes that are away have the memory for it, some of those
+   * @param obstacle why it will not be validated soon, or null
    */
-  public record State(RunRow run, JsonNode problems, List<String> awaited) {
+  public record State(RunRow run, JsonNode problems, String obstacle) {
     boolean isOpen() {
-      return run != null && !run.isValidated() && !run.isLost();
+      return run != null && !run.isValidated() && obstacle == null;
     }
   }
 
@@ -43,13 +46,32 @@ public final class ValidationWaits {
     @Override
     public State read(Rows rows) {
       if (RunTable.find(rows, name, id).orElse(null) instanceof RunRow run) {
-        return new State(run, null, run.isValidated() ? List.of() : awaited(rows, run));
+        return new State(run, null, run.isValidated() ? null : obstacle(rows, run));
       }
       Optional<RejectedRuns.Entry> rejected =
           RejectedRuns.REJECTED.get(rows, name, sha256).filter(it -> it.runId() >= id);
-      return new State(null, rejected.map(RejectedRuns.Entry::problems).orElse(null), List.of());
+      return new State(null, rejected.map(RejectedRuns.Entry::problems).orElse(null), null);
     }
 
+    private static String obstacle(Rows rows, RunRow run) {
+      if (run.isLost()) {
+        return "every copy of the logs of " + run.name() + " is lost; upload them again";
+      }
+      List<JobClaim> jobs =
+          CheckTable.of(rows, run.id()).filter(CheckRow::hasJob).map(CheckRow::claim).toList();
+      if (!jobs.isEmpty() && jobs.stream().allMatch(JobClaim::isSetAside)) {
+        return "the job that reads " + run.name() + " is " + RetryPolicy.describe(jobs.getFirst());
+      }
+      List<String> away = awaited(rows, run);
+      return away.isEmpty()
+          ? null
+          : ("this run is too large for the nodes that are here. %1$s has higher limits, and is"
+                 + " away. If it is gone for good, run \"cutcheck cluster drain --server URL"
+                 + " %1$s\"")
+              .formatted(String.join(" ", away));
+    }
+
+    /** If only nodes that are away have the memory for it, some of those. */
     private static List<String> awaited(Rows rows, RunRow run) {
       long least = run.facts().leastMemoryBytes();
       if (least == 0) {
@@ -83,26 +105,13 @@ public final class ValidationWaits {
   /** For an upload, within its client's patience. The run is validated, or else has gone. */
   State await(RunRow run) throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
-    State state =
-        await(
-            run,
-            WaitingClient.patienceLeft(),
-            WaitingClient::hasGone,
-            it -> it.isOpen() && it.awaited.isEmpty());
+    State state = await(run, WaitingClient.patienceLeft(), WaitingClient::hasGone);
     WaitingClient.hasWaited(clock.since(start));
-    if (!state.awaited.isEmpty()) {
+    if (state.isOpen()) {
       throw new Unavailable(
-          ("this run is too large for the nodes that are here. %1$s has higher limits, and is away."
-                  + " If it is gone for good, run \"cutcheck cluster drain --server URL %1$s\"")
-              .formatted(String.join(" ", state.awaited)));
-    }
-    if (state.run != null && !state.run.isValidated()) {
-      throw new Unavailable(
-          state.run.isLost()
-              ? run.name() + " has lost its logs during the upload"
-              : run.name()
-                  + " is stored, but the cluster has been too busy to validate it; send it again,"
-                  + " or with \"Prefer: respond-async\"");
+          run.name()
+              + " is stored, but the cluster has been too busy to validate it; send it again, or"
+              + " with \"Prefer: respond-async\"");
     }
     return state;
   }
@@ -110,21 +119,17 @@ public final class ValidationWaits {
   /**
    * The state as soon as there is nothing to wait for, or when the time is up. It outlasts an
    * election.
+   *
+   * @throws Unavailable if something stands in its way
    */
   public State await(RunRow run, Duration limit, BooleanSupplier clientHasGone)
       throws Unavailable, InterruptedException {
-    return await(run, limit, clientHasGone, State::isOpen);
-  }
-
-  private State await(
-      RunRow run, Duration limit, BooleanSupplier clientHasGone, Predicate<State> goesOn)
-      throws Unavailable, InterruptedException {
     var query = new Read(run.name(), run.id(), run.facts().tar().hash());
-    var state = new State(run, null, List.of());
+    var state = new State(run, null, null);
     var changed = new Semaphore(1);
     long start = clock.nanoTime();
     try (Catalog.Watch _ = catalog.watch(RunTable.RUNS.key(run.name()), changed::release)) {
-      for (long readAt = start; goesOn.test(state) && !clock.hasElapsed(limit, start); ) {
+      for (long readAt = start; state.isOpen() && !clock.hasElapsed(limit, start); ) {
         if (clock.<Boolean>await(LOOK_EVERY, changed::tryAcquire)
             || clock.hasElapsed(BETWEEN_READS, readAt)) {
           changed.drainPermits();
@@ -136,11 +141,14 @@ public final class ValidationWaits {
             changed.release();
           }
         }
-        if (goesOn.test(state) && (leaving || clientHasGone.getAsBoolean())) {
+        if (state.isOpen() && (leaving || clientHasGone.getAsBoolean())) {
           throw new Unavailable(
               leaving ? "this node is stopping; ask another" : "the client has gone");
         }
       }
+    }
+    if (state.obstacle != null) {
+      throw new Unavailable(state.obstacle);
     }
     return state;
   }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.store.SetAsideFolder.Aside;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -42,7 +43,7 @@ final class LocalReplicas implements Remover.Place {
 
   private final Map<FileName, Long> unreadableSinceNanos = new ConcurrentHashMap<>();
 
-  /** The scratch files that are being synced, by the names that they are to have. */
+  /** The scratch files that are being synced or offered, by the names that they are to have. */
   private final Map<FileName, HashedFile> arriving = new ConcurrentHashMap<>();
 
   private final AtomicLong damaged = new AtomicLong();
@@ -224,6 +225,14 @@ final class LocalReplicas implements Remover.Place {
   Optional<Path> toSend(FileName file) {
     HashedFile spool = arriving.get(file);
     return unchecked(file).or(() -> Optional.ofNullable(spool).map(HashedFile::unchecked));
+  }
+
+  /**
+   * Until the result is closed, peers may fetch these scratch files, of which this node keeps none.
+   */
+  Closeable offer(Map<FileName, HashedFile> spools) {
+    arriving.putAll(spools);
+    return () -> spools.forEach(arriving::remove);
   }
 
   /** The same for one part of a file, which may be sound though the whole is not. */

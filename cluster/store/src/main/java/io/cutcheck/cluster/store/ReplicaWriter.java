@@ -153,7 +153,8 @@ final class ReplicaWriter {
     var nodes = new ArrayList<>(first);
     String self = peers.self().id();
     nodes.addAll(staying(view, ReplicaPlacement.candidates(peers, run, first)));
-    if (purpose == Purpose.UPLOAD && first.isEmpty()) {
+    boolean onlyOffers = purpose == Purpose.UPLOAD && first.isEmpty();
+    if (onlyOffers) {
       nodes.removeIf(node -> peers.isSelf(node.id()));
     }
     List<String> sources =
@@ -166,8 +167,9 @@ final class ReplicaWriter {
     boolean isTrace = purpose != Purpose.RESULT;
     var unneeded = new LinkedHashSet<>(List.of(self));
     Future<Void> kept = null;
-    try (var _ = fence.hold(view.stamp())) {
-      kept = keep(files, name);
+    try (var _ = fence.hold(view.stamp());
+        var _ = disk.offer(onlyOffers ? files : Map.of())) {
+      kept = onlyOffers ? null : keep(files, name);
       if (isTrace) {
         CrashPoint.UPLOAD_KEPT.reach();
       }
