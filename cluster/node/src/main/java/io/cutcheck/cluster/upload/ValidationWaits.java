@@ -66,8 +66,8 @@ public final class ValidationWaits {
       return away.isEmpty()
           ? null
           : ("this run is too large for the nodes that are here. %1$s has higher limits, and is"
-                 + " away. If it is gone for good, run \"cutcheck cluster drain --server URL"
-                 + " %1$s\"")
+                  + " away. If it is gone for good, run \"cutcheck cluster drain --server URL"
+                  + " %1$s\"")
               .formatted(String.join(" ", away));
     }
 

@@ -93,6 +93,9 @@ final class ReplicaFetcher {
     // Two nodes may ask for the same repair. Let it be fetched once, but let nothing urgent wait
     // for a throttled copy.
     var key = new Fetch(request.file(), request.mode() == Mode.PACED_REPAIR);
+    if (key.paced()) {
+      awaitArrival(key.file(), LONGEST_FETCH);
+    }
     var mine = new CountDownLatch(1);
     for (CountDownLatch other; (other = fetching.putIfAbsent(key, mine)) != null; ) {
       if (!clock.await(LONGEST_FETCH, other::await)) {
@@ -112,6 +115,13 @@ final class ReplicaFetcher {
     } finally {
       fetching.remove(key);
       mine.countDown();
+    }
+  }
+
+  /** Waits for a copy that is on its way here at full speed, as a new run's third one often is. */
+  void awaitArrival(FileName file, Duration limit) throws InterruptedException {
+    if (fetching.get(new Fetch(file, false)) instanceof CountDownLatch fetch) {
+      clock.<Boolean>await(limit, fetch::await);
     }
   }
 

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +22,13 @@ record ReplicaReader(
     ReplicaFetcher fetcher,
     ViewReader views,
     RepairQueue repairs) {
+  private static final Duration LONGEST_ARRIVAL = Duration.ofSeconds(3);
+
   /**
    * A copy that turns bad during the reading is caught by a second check, by the first one's CRCs.
    */
   <T> T read(FileSlice slice, RunStore.CopyReader<T> reader) throws IOException {
-    FileName file = FileName.parse(slice.file());
+    FileName file = awaited(slice);
     if (Slices.isWhole(slice) && disk.hashed(file).orElse(null) instanceof HashedFile local) {
       try {
         T result = reader.read(local.unchecked());
@@ -60,7 +63,7 @@ record ReplicaReader(
   }
 
   private <T> T fetch(FileSlice slice, Slices.Sink<T> sink) throws IOException {
-    FileName file = FileName.parse(slice.file());
+    FileName file = awaited(slice);
     if (fromDisk(file, slice, sink) instanceof T result) {
       return result;
     }
@@ -114,5 +117,19 @@ record ReplicaReader(
     }
     disk.sound(file);
     return false;
+  }
+
+  /** A job may begin once two replicas have its run. The third must not fetch it twice. */
+  private FileName awaited(FileSlice slice) throws InterruptedIOException {
+    FileName file = FileName.parse(slice.file());
+    try {
+      if (disk.uncheckedPart(file).isEmpty()) {
+        fetcher.awaitArrival(file, LONGEST_ARRIVAL);
+      }
+      return file;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while " + file + " was on its way");
+    }
   }
 }
