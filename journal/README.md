@@ -31,6 +31,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
 | | [rules](rules.md) | one table of rules that leave derivations, and one meter |
 | | [graphs](graphs.md) | edges as intervals, two rankings before any search, and registers by levels |
+| | [histories](histories.md) | searching a key's orders, what makes that end, and Jepsen's workloads |
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last; and why the join has replaced both |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |

@@ -47,7 +47,7 @@ record WholeQueryVerdict(
     Meter meter = certifier.meter(budget.remaining(), options.safePoint());
     Outcome outcome = answer.outcome();
     if (outcome instanceof Outcome.Invalid invalid) {
-      if (certifier.verifier().hasValidOperations(question, meter)) {
+      if (certifier.verifier().hasValidOperations(question, invalid, meter)) {
         throw new Unconfirmed(
             question, "fitting", "its operations are valid, though " + invalid.message());
       }

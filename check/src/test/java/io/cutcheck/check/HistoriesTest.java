@@ -6,15 +6,19 @@ import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
+import io.cutcheck.query.Suite;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.BruteForce;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomServices;
 import io.cutcheck.testkit.Seeds;
+import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.trace.Traces;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
@@ -87,6 +91,23 @@ class HistoriesTest {
           }
         });
     assertThat(seen).contains("an anchor");
+  }
+
+  @Test
+  void aValueThatLeaves64BitsMakesTheQueryInvalid() throws Exception {
+    String suite =
+        """
+        [model.tally]
+        init = { n = 3 }
+        "square()" = { set = { n = 'n * n' } }
+        [q]
+        query = 'definitely not linearizable(tally.square(0, prev(e), e) for e in events)'
+        """;
+    Trace trace = Traces.read(RunSource.ofLogs("run", Map.of("a.jsonl", "{}\n".repeat(9))));
+    Verdict verdict = new Checker(trace).check(Suite.parse(suite).questions().getFirst(), PROOFS);
+    assertThat(verdict.status()).isEqualTo(Status.INVALID);
+    assertThat(verdict.toJson())
+        .contains("leaves 64 bits, in the step that is called at a.jsonl:5");
   }
 
   private void requireConfirmed(Trace trace, Question question, Verdict verdict) {

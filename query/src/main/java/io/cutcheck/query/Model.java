@@ -11,6 +11,9 @@ import java.util.Optional;
  * @param initial by variable, a literal
  */
 public record Model(String name, List<String> variables, List<Expr> initial, List<Step> steps) {
+  /** How the error starts by which a search says that it has met this. */
+  public static final String OVERFLOW = "a value of the model leaves 64 bits";
+
   /**
    * One kind of operation. It must find its condition true, and makes all its changes at once.
    *

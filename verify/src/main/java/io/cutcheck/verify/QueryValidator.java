@@ -2,6 +2,7 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.DeclaredAbsences;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -90,7 +91,8 @@ final class QueryValidator {
     Fit fit =
         (extended.equals(verifier) ? fitter : new Fitter(extended.run().trace())).fit(question);
     if (claimsNothing) {
-      return fit.error().isPresent() || mayHaveInvalidOperations(question, extended)
+      return fit.error().isPresent()
+              || mayHaveInvalidOperations(question, (Outcome.Invalid) verdict.outcome(), extended)
           ? Optional.empty()
           : refusal("it is called invalid, but the query fits this run");
     }
@@ -153,10 +155,13 @@ final class QueryValidator {
     }
   }
 
-  private static boolean mayHaveInvalidOperations(Question question, Verifier verifier) {
+  private static boolean mayHaveInvalidOperations(
+      Question question, Outcome.Invalid error, Verifier verifier) {
     return question.query().predicate() instanceof Tabular.NotLinearizable
         && !verifier.hasValidOperations(
-            question, Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT));
+            question,
+            error,
+            Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT));
   }
 
   private static Optional<Finding> refusal(String why) {

@@ -5,6 +5,7 @@ import io.cutcheck.query.DeclaredAbsences;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Modality;
+import io.cutcheck.query.Model;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Query;
@@ -281,13 +282,18 @@ public final class Verifier {
 
   /**
    * Whether the operations of a {@code not linearizable} that fits the run surely keep to that
-   * form's rules.
+   * form's rules, though this error denies it. That a model which calculates leaves 64 bits in some
+   * order is taken on trust.
    */
-  public boolean hasValidOperations(Question question, Meter meter) {
+  public boolean hasValidOperations(Question question, Outcome.Invalid error, Meter meter) {
     run.auditOrder();
     try {
       var form = (Tabular.NotLinearizable) UnsetKeys.resolved(question, run).query().predicate();
-      return new HistoryCheck(form, new CheckScope(joins, question.skew(), meter)).isSurelyValid();
+      boolean mayOverflow =
+          error.message().startsWith(Model.OVERFLOW)
+              && form.models().stream().anyMatch(Model::hasArithmetic);
+      return !mayOverflow
+          && new HistoryCheck(form, new CheckScope(joins, question.skew(), meter)).isValid();
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return false;
     }

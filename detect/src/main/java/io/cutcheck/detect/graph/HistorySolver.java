@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.history.SearchTooLarge;
 import io.cutcheck.detect.history.ValueOverflow;
+import io.cutcheck.query.Model;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.QueryError;
@@ -74,7 +75,8 @@ public final class HistorySolver {
       return OrderSolver.decide(query.modality(), table, rules.searchedKeys, writes, context);
     } catch (ValueOverflow e) {
       throw new QueryError(
-          "a value of the model leaves 64 bits, in the step that is called at "
+          Model.OVERFLOW
+              + ", in the step that is called at "
               + table.placeOf(table.rows.call(e.operation())),
           table.rows.shape(e.operation()).span());
     }

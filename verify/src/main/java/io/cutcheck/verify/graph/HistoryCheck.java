@@ -1,7 +1,6 @@
 package io.cutcheck.verify.graph;
 
 import io.cutcheck.query.GraphNode;
-import io.cutcheck.query.Model;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.proof.Derivation;
@@ -61,11 +60,6 @@ public final class HistoryCheck {
   /** Whether the operations keep to the rules of the form. */
   public boolean isValid() {
     return history.isValid();
-  }
-
-  /** Whether, besides, no value of a model can leave 64 bits. */
-  public boolean isSurelyValid() {
-    return isValid() && form.models().stream().noneMatch(Model::hasArithmetic);
   }
 
   /** Exact, whatever the derivation. */
