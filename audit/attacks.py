@@ -31,7 +31,7 @@ FORGERY = {b"decoy": b"forge", b"p.x == 2": b"p.x == 1"}
 
 # From docs/promises.md, and not from the API's description: a call that opened up by mistake would describe itself as open.
 OPEN_TO_ALL = ("/healthz", "/readyz", "/openapi.json", "/", "/page/target")
-READERS_MAY_SEND = ("/queries", "/plans", "/reports", "/gate")
+READERS_MAY_SEND = ("/queries", "/plans", "/rows", "/reports", "/gate")
 FOR_ADMINS = [("POST", "/admin/init"), ("POST", "/admin/rebuild"), ("PUT", "/v1/cluster/drain"), ("DELETE", "/v1/cluster/drain")]
 
 # What each kind of ZooKeeper port would answer if it let anybody in: a new session, a command, a vote, a follower.

@@ -1,4 +1,6 @@
 package io.cutcheck.check;
+import io.cutcheck.query.Lists;
+import io.cutcheck.query.Expr;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
@@ -57,7 +59,10 @@ public final class Checker {
       "its derived variables are too much work for this run, whatever the budget; loop over a whole"
           + " map only at the events that need it";
 
-  private final Trace trace;
+  /** What to tell a user when {@link #select} has given up. */
+public static final String TOO_MUCH_TO_SELECT = "its rows are NOT all there: it is too much work; join by ==, or raise the budget";
+
+private final Trace trace;
   private final Fitter fitter;
   private final SkewAwareDetector detector;
   private final Verifier verifier;
@@ -164,7 +169,24 @@ public final class Checker {
         .withheld(question, checker.answer(question, options, explained));
   }
 
-  private static Verdict invalid(Question question, QueryError error) {
+  /**
+ * Passes on each row that a {@linkplain SelectRequest selection} yields at the full cut, as Longs, Booleans and Strings. Rows are no verdict, so only their derived variables are confirmed. May throw {@link OutOfSteps} and {@link TooManyValues}, also after some rows.
+ *
+ * @return the warnings that it earns
+ * @throws QueryError if it does not fit the run
+ */
+public List<String> select(Question asked, CheckOptions options, Consumer<List<Object>> rows) {
+  Question question = asked.on(trace);
+  Checker checker = on(question, options.safePoint());
+  Fit fit = checker.fit(question, options.safePoint());
+  if (fit.error().isPresent()) { throw fit.error().get(); }
+  long steps = options.budgetFor(question, trace).steps();
+  Meter meter = Meter.of(Budget.freeSteps(trace) + Math.min(steps, Long.MAX_VALUE / 2), options.safePoint());
+  checker.detector.fullCut(question, meter).forEachRow((Expr.Aggregate) fit.query().predicate(), rows);
+  return Lists.concat(trace.warnings(), fit.warnings());
+}
+
+private static Verdict invalid(Question question, QueryError error) {
     return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
   }
 

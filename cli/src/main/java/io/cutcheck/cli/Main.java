@@ -47,11 +47,10 @@ public final class Main {
               List.of(
                   DemoCommand.class,
                   InspectCommand.class,
-                  CheckCommand.class,
+                  CheckCommand.class, SelectCommand.class,
                   ViewCommand.class,
                   ExplainCommand.class,
-                  TestCommand.class,
-                  CutsCommand.class,
+                  TestCommand.class, BundleCommand.class, CutsCommand.class,
                   VerifyCommand.class)),
           new CommandGroup(
               "Make runs",
@@ -65,7 +64,7 @@ public final class Main {
                   CompareCommand.class,
                   ExportCommand.class,
                   RecheckCommand.class,
-                  ListCommand.class,
+                  ListCommand.class, GetCommand.class,
                   CancelCommand.class,
                   PinCommand.class,
                   DeleteCommand.class)),

@@ -12,7 +12,7 @@ final class SuiteOptions {
   @Option(names = "--suite", paramLabel = "FILE", description = "A TOML file of queries.")
   private Path file;
 
-  @Option(names = "--query", paramLabel = "TEXT", description = "One query, instead of a suite.")
+  @Option(names = "--query", paramLabel = "TEXT", description = "One query. With --suite it is asked alone, and may use that suite's names.")
   private String query;
 
   @Mixin private SuiteOverrideOptions options;
@@ -31,16 +31,7 @@ final class SuiteOptions {
   }
 
   Suite suite() throws IOException {
-    if ((file == null) == (query == null)) {
-      throw new UsageError("cutcheck: give either --suite FILE or --query TEXT");
-    }
-    Suite.Overrides overrides = options.overrides();
-    if (file != null) {
-      return SuiteFile.read(file, overrides).suite();
-    }
-    if (!overrides.parameters().isEmpty() || !overrides.only().isEmpty()) {
-      throw new UsageError("cutcheck: --param and --only need --suite FILE");
-    }
-    return InputFiles.query(query, overrides.skew());
+    if (file == null && query == null) { throw new UsageError("cutcheck: give either --suite FILE or --query TEXT"); }
+    return query == null ? SuiteFile.read(file, options.overrides()).suite() : SuiteFile.asking(query, file, options.overrides());
   }
 }

@@ -129,7 +129,7 @@ class CheckCommandTest {
         "check;RUN",
         "check;RUN;--suite;nowhere.toml",
         "check;nowhere;--query;possibly true",
-        "check;RUN;--query;possibly true;--suite;RUN/suite.toml",
+        "check;RUN;--query;possibly true;--suite;RUN/suite.toml;--only;two_leases",
         "check;RUN;--query;possibly true;--threads;0",
         "check;RUN;--query;possibly true;--budget;-1",
         "check;RUN;--query;possibly true;--max-events;0",

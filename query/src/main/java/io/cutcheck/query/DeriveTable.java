@@ -107,9 +107,7 @@ record DeriveTable(String name, String key, Object initial, SortedMap<String, St
                     Definitions.literal(initial)));
     Set<String> reads = new HashSet<>();
     for (Map.Entry<String, String> rule : rules.entrySet()) {
-      // The text may end in a comment.
-      String written =
-          "(" + rule.getValue().strip() + (rule.getValue().contains("#") ? "\n)" : ")");
+      String written = Queries.inParentheses(rule.getValue());
       try {
         Expander.Expansion expansion =
             Expander.expandUnder(

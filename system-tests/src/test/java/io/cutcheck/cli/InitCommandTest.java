@@ -62,7 +62,7 @@ class InitCommandTest {
       cluster.node(0).start();
       Api first = cluster.api(0);
       Eventually.holds("advice", () -> first.get("/readyz").text().contains("cluster init"));
-      assertThat(cutcheck("cluster", "init", "--server", cluster.url(0), "--patience", 1).exit())
+      assertThat(cutcheck("cluster", "init", "--server", cluster.url(0), "--patience", "1s").exit())
           .isEqualTo(4);
 
       cluster.node(1).start();

@@ -134,7 +134,12 @@ public final class OnDemandViews {
     return work.call(run, clientGone, RunVocabulary::of);
   }
 
-  /** See {@link Checker#explain}. */
+  /** See {@link Checker#select}. */
+public SelectedRows select(RunRow run, Question selection, BooleanSupplier clientGone) throws IOException, InterruptedException {
+  return work.call(run, List.of(selection), clientGone, trace -> SelectedRows.of(trace, selection, work.options()));
+}
+
+/** See {@link Checker#explain}. */
   public Checker.Explanation plan(RunRow run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(

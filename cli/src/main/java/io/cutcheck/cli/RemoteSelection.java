@@ -1,0 +1,73 @@
+package io.cutcheck.cli;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
+import java.util.concurrent.Future;
+import io.cutcheck.cluster.client.ClusterException;
+import java.util.ArrayDeque;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import io.cutcheck.query.SelectRequest;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.ExecutorService;
+import io.cutcheck.cluster.gate.VerdictPage;
+import java.util.ArrayList;
+import io.cutcheck.cluster.client.ClusterClient;
+import java.util.Deque;
+
+/** Has a cluster evaluate {@code select} on some of its runs, several at a time, and prints their rows in order. */
+record RemoteSelection(ClusterClient cluster, SelectRequest request, RowPrinter printer) {
+  private static final int MOST_AT_ONCE = 64;
+
+  /** Says which runs the batch should have, and does not. */
+  List<String> runsOf(String batch) throws IOException, InterruptedException {
+    try {
+      BatchVerdicts found = BatchVerdicts.find(cluster, batch, cluster.suitesOf(batch).stream().findFirst().orElse(null));
+      found.lack().ifPresent(why -> printer.fault(batch, why, ExitCode.INCOMPLETE));
+      List<String> runs = new ArrayList<>();
+      found.readPages(page -> {
+        for (VerdictPage.RunVerdicts run : page.runs()) {
+          if (run.expired()) { printer.fault(run.run(), "its logs have expired, so it has no rows", ExitCode.INCOMPLETE); } else { runs.add(run.run()); }
+        }
+      }).forEach((run, why) -> printer.fault(run, why, ExitCode.INVALID));
+      return runs;
+    } catch (ClusterException e) {
+      if (e.isRefusal()) { throw new UsageError("cutcheck: " + e.getMessage()); }
+      throw e;
+    }
+  }
+
+  void of(List<String> runs) throws IOException, InterruptedException {
+    int atOnce = Math.clamp(2L * cluster.get("/v1/cluster").path("nodes").size(), 2, MOST_AT_ONCE);
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      Deque<Future<ObjectNode>> waiting = new ArrayDeque<>();
+      for (int printed = 0; printed < runs.size(); printed++) {
+        while (waiting.size() < atOnce && printed + waiting.size() < runs.size()) {
+          String next = runs.get(printed + waiting.size());
+          waiting.add(threads.submit(() -> cluster.select(next, request.select(), request.suite())));
+        }
+        print(runs.get(printed), waiting.remove());
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private void print(String run, Future<ObjectNode> coming) throws IOException, InterruptedException {
+    ObjectNode answer;
+    try {
+      answer = coming.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof ClusterException refused && refused.isRefusal()) { printer.fault(run, refused.getMessage(), ExitCode.INVALID); return; }
+      throw new IOException(run + ": " + e.getCause().getMessage(), e);
+    }
+    for (JsonNode row : answer.path("rows")) { printer.row(run, row.valueStream().map(RemoteSelection::valueOf).toList()); }
+    answer.path("warnings").forEach(warning -> printer.warn(run, warning.asText()));
+    if (answer.hasNonNull("incomplete")) { printer.fault(run, answer.get("incomplete").asText(), ExitCode.INCOMPLETE); }
+  }
+
+  private static Object valueOf(JsonNode cell) {
+    return cell.isTextual() ? cell.textValue() : cell.isBoolean() ? (Object) cell.booleanValue() : (Object) cell.longValue();
+  }
+}
