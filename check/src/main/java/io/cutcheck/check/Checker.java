@@ -1,6 +1,4 @@
 package io.cutcheck.check;
-import io.cutcheck.query.Lists;
-import io.cutcheck.query.Expr;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
@@ -11,8 +9,10 @@ import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expectation;
+import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
@@ -60,9 +60,10 @@ public final class Checker {
           + " map only at the events that need it";
 
   /** What to tell a user when {@link #select} has given up. */
-public static final String TOO_MUCH_TO_SELECT = "its rows are NOT all there: it is too much work; join by ==, or raise the budget";
+  public static final String TOO_MUCH_TO_SELECT =
+      "its rows are NOT all there: it is too much work; join by ==, or raise the budget";
 
-private final Trace trace;
+  private final Trace trace;
   private final Fitter fitter;
   private final SkewAwareDetector detector;
   private final Verifier verifier;
@@ -170,23 +171,32 @@ private final Trace trace;
   }
 
   /**
- * Passes on each row that a {@linkplain SelectRequest selection} yields at the full cut, as Longs, Booleans and Strings. Rows are no verdict, so only their derived variables are confirmed. May throw {@link OutOfSteps} and {@link TooManyValues}, also after some rows.
- *
- * @return the warnings that it earns
- * @throws QueryError if it does not fit the run
- */
-public List<String> select(Question asked, CheckOptions options, Consumer<List<Object>> rows) {
-  Question question = asked.on(trace);
-  Checker checker = on(question, options.safePoint());
-  Fit fit = checker.fit(question, options.safePoint());
-  if (fit.error().isPresent()) { throw fit.error().get(); }
-  long steps = options.budgetFor(question, trace).steps();
-  Meter meter = Meter.of(Budget.freeSteps(trace) + Math.min(steps, Long.MAX_VALUE / 2), options.safePoint());
-  checker.detector.fullCut(question, meter).forEachRow((Expr.Aggregate) fit.query().predicate(), rows);
-  return Lists.concat(trace.warnings(), fit.warnings());
-}
+   * Passes on each row that a {@linkplain SelectRequest selection} yields at the full cut, as
+   * Longs, Booleans and Strings. Rows are no verdict, so only their derived variables are
+   * confirmed. May throw {@link OutOfSteps} and {@link TooManyValues}, also after some rows.
+   *
+   * @return the warnings that it earns
+   * @throws QueryError if it does not fit the run
+   */
+  public List<String> select(Question asked, CheckOptions options, Consumer<List<Object>> rows) {
+    Question question = asked.on(trace);
+    Checker checker = on(question, options.safePoint());
+    Fit fit = checker.fit(question, options.safePoint());
+    if (fit.error().isPresent()) {
+      throw fit.error().get();
+    }
+    long steps = options.budgetFor(question, trace).steps();
+    Meter meter =
+        Meter.of(
+            Budget.freeSteps(trace) + Math.min(steps, Long.MAX_VALUE / 2), options.safePoint());
+    checker
+        .detector
+        .fullCut(question, meter)
+        .forEachRow((Expr.Aggregate) fit.query().predicate(), rows);
+    return Lists.concat(trace.warnings(), fit.warnings());
+  }
 
-private static Verdict invalid(Question question, QueryError error) {
+  private static Verdict invalid(Question question, QueryError error) {
     return Verdict.of(question, new Outcome.Invalid(error.getMessage(), error.span()), List.of());
   }
 
@@ -273,6 +283,13 @@ private static Verdict invalid(Question question, QueryError error) {
             fault -> {
               throw new Unconfirmed(question, "replay", fault);
             });
+    if (Holds.suit(trace)) {
+      Question claim =
+          verdict.outcome() instanceof Outcome.Measured it
+              ? question.withQuery(question.query().reaching(it.value()))
+              : question;
+      schedule = schedule.withHolds(explainer(claim, options.safePoint()).holdsFor(witness.cut()));
+    }
     return verdict.withOutcome(verdict.outcome().withReplay(Optional.of(schedule)));
   }
 

@@ -268,6 +268,11 @@ final class PredicateWalk {
       Set<String> own = new HashSet<>();
       aggregate.clauses().forEach(clause -> own.addAll(clause.domain().names()));
       aggregate.children().forEach(part -> reads.noteSoughtKeys(part, outer, own));
+      if (aggregate.fold() == Fold.ANY && sentences.size() < MOST_SENTENCES) {
+        new MissedDeadline(trace, query, evaluator, facts)
+            .inWords(aggregate, outer)
+            .ifPresent(sentences::add);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.JsonForm.Inline;
 import io.cutcheck.query.JsonReader;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.RecordJson;
 import io.cutcheck.query.Surrogates;
@@ -120,6 +121,18 @@ public record Reason(
       List<Message> messages,
       List<DescribedEvent> leadUp) {
     this(key, sentences, culprit, bindings, values, messages, leadUp, Optional.empty());
+  }
+
+  Reason withSentence(String last) {
+    return new Reason(
+        key,
+        Lists.concat(sentences, List.of(last)),
+        culprit,
+        bindings,
+        values,
+        messages,
+        leadUp,
+        path);
   }
 
   Reason withKey(String stated) {

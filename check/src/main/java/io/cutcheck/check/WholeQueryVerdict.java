@@ -9,6 +9,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Tabular;
@@ -82,6 +83,25 @@ record WholeQueryVerdict(
               ? verdict.withDetail(Verifier.PROOF, certificate.proof())
               : verdict;
     }
+    Optional<Holds> holds =
+        answer.anomaly().orElse(null) instanceof Anomaly it
+                && it.kind() == Anomaly.Kind.OUT_OF_ORDER
+                && question.query().modality() == Modality.POSSIBLY
+                && Holds.suit(trace)
+            ? Optional.of(Holds.of(trace, it.operations()))
+            : Optional.empty();
+    if (holds.isPresent()) {
+      verdict =
+          verdict.withOutcome(
+              verdict
+                  .outcome()
+                  .withReplay(
+                      verdict
+                          .outcome()
+                          .anyWitness()
+                          .flatMap(Outcome.Witness::schedule)
+                          .map(it -> it.withHolds(holds.get()))));
+    }
     List<CutEvaluator.BoundMember> binding = membersOf(answer.binding());
     if (!binding.isEmpty()) {
       verdict = verdict.withDetail(Verifier.BINDINGS, described(binding));
@@ -93,7 +113,10 @@ record WholeQueryVerdict(
             case KeyFailure.NoOrder it ->
                 new DeadEndReason(trace, question, it.deadEnd()).about(key);
           };
-      verdict = verdict.withDetail(Reason.DETAIL, reason);
+      verdict =
+          verdict.withDetail(
+              Reason.DETAIL,
+              holds.flatMap(Holds::inWords).map(reason::withSentence).orElse(reason));
     }
     return checker.withCause(verdict, question, binding, options);
   }

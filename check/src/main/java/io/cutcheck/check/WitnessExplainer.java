@@ -71,6 +71,12 @@ public record WitnessExplainer(
         : minimized;
   }
 
+  /** For a run that {@linkplain Holds#suit suits} them, and a witness of the predicate. */
+  public Holds holdsFor(int[] cut) {
+    CutEvaluator evaluator = evaluator(cut, Meter.of(steps(), safePoint));
+    return Holds.of(trace, cut, other -> evaluator.at(other).isTrue(query.predicate()));
+  }
+
   /** The reason at just this cut, which need not be minimal. */
   Reason reasonAt(int[] cut) {
     Witness least = minimal(cut);

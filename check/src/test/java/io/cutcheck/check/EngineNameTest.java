@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
   private static final Map<String, Long> CHECKSUMS =
-      Map.of("2.1", 3519590737L, "3.0", 1257590832L, "3.1", 1257590832L, "4.0", 3803142279L);
+      Map.of("2.1", 3519590737L, "3.0", 1257590832L, "3.1", 1257590832L, "4.0", 3100188243L);
 
   private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
       Map.of("2.1", 2055267270L, "3.0", 2055267270L, "3.1", 2055267270L, "4.0", 2055267270L);

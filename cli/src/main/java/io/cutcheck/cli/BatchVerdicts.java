@@ -52,17 +52,34 @@ record BatchVerdicts(
   void read(Consumer<VerdictRow> each) throws IOException, InterruptedException {
     List<VerdictPage.Heading> asked =
         questions.isEmpty() ? Collections.singletonList(null) : questions;
-    Map<String, String> rejected = readPages(page -> { for (VerdictPage.RunVerdicts run : page.runs()) { for (int at = 0; at < asked.size(); at++) { each.accept(VerdictRow.of(run, asked.get(at), at)); } } });
+    Map<String, String> rejected =
+        readPages(
+            page -> {
+              for (VerdictPage.RunVerdicts run : page.runs()) {
+                for (int at = 0; at < asked.size(); at++) {
+                  each.accept(VerdictRow.of(run, asked.get(at), at));
+                }
+              }
+            });
     rejected.forEach(
         (run, why) -> asked.forEach(it -> each.accept(VerdictRow.rejected(run, it, why))));
   }
 
   /** Returns why each rejected run was, by its name. */
-Map<String, String> readPages(Consumer<VerdictPage> each) throws IOException, InterruptedException {
- var rejected = new TreeMap<String, String>(); String after = null; do { VerdictPage page = page(after); page.rejected().forEach(it -> rejected.put(it.run(), it.inWords())); each.accept(page); after = page.next(); } while (after != null);
- return rejected; }
+  Map<String, String> readPages(Consumer<VerdictPage> each)
+      throws IOException, InterruptedException {
+    var rejected = new TreeMap<String, String>();
+    String after = null;
+    do {
+      VerdictPage page = page(after);
+      page.rejected().forEach(it -> rejected.put(it.run(), it.inWords()));
+      each.accept(page);
+      after = page.next();
+    } while (after != null);
+    return rejected;
+  }
 
-/**
+  /**
    * Whether some run, expired or not, has all of these, or all were rejected, so that nobody knows.
    */
   boolean mayHaveRunWith(Map<String, String> tags) throws IOException, InterruptedException {

@@ -1,16 +1,19 @@
 package io.cutcheck.cli;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "bundle", description = "Print a suite as one file that includes no other, as submit sends it.", sortOptions = false,
-  footer = "%nExample:%n  cutcheck bundle suite.toml | curl -T - http://a:7700/v1/suites/nightly")
+@Command(
+    name = "bundle",
+    description = "Print a suite as one file that includes no other, as submit sends it.",
+    sortOptions = false,
+    footer = "%nExample:%n  cutcheck bundle suite.toml | curl -T - http://a:7700/v1/suites/nightly")
 final class BundleCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 

@@ -23,14 +23,15 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--patience",
-      paramLabel = "TIME", defaultValue = "120s", converter = NodeCommand.Time.class,
+      paramLabel = "TIME",
+      defaultValue = "120s",
+      converter = NodeCommand.Time.class,
       description = "How long to wait for the nodes (default: ${DEFAULT-VALUE}).")
   private Duration patience;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ClusterClient cluster =
-        servers.connect(servers.urls(), patience)) {
+    try (ClusterClient cluster = servers.connect(servers.urls(), patience)) {
       spec.commandLine().getOut().println(cluster.init().path("message").asText());
       return ExitCode.OK.number();
     } catch (ClusterException e) {

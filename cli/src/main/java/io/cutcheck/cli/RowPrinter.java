@@ -1,9 +1,10 @@
 package io.cutcheck.cli;
+
 import io.cutcheck.query.Lists;
-import java.io.IOException;
 import io.cutcheck.query.SelectRequest;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /** Prints the rows of {@code select}, and beside them why some may be missing. */
@@ -16,20 +17,30 @@ final class RowPrinter {
   private ExitCode exit = ExitCode.OK;
   private long rows;
 
-  RowPrinter(PrintWriter out, PrintWriter err, boolean json) { this.out = out; this.err = err; this.json = json; }
+  RowPrinter(PrintWriter out, PrintWriter err, boolean json) {
+    this.out = out;
+    this.err = err;
+    this.json = json;
+  }
 
   void row(String run, List<Object> values) {
     List<Object> cells = Lists.concat(List.of(run), values);
     out.print(json ? SelectRequest.toJson(cells) + "\n" : TableFormat.CSV.row(List.of(), cells));
-    if (++rows % ROWS_BETWEEN_LOOKS == 0 && out.checkError()) { throw new UncheckedIOException(new IOException("could not write all rows")); }
+    if (++rows % ROWS_BETWEEN_LOOKS == 0 && out.checkError()) {
+      throw new UncheckedIOException(new IOException("could not write all rows"));
+    }
   }
 
-  void warn(String subject, String warning) { fault(subject, "warning: " + warning, ExitCode.OK); }
+  void warn(String subject, String warning) {
+    fault(subject, "warning: " + warning, ExitCode.OK);
+  }
 
   void fault(String subject, String message, ExitCode code) {
     err.println(TextFormat.printable(subject + ": " + message));
     exit = exit.and(code);
   }
 
-  ExitCode exit() { return exit; }
+  ExitCode exit() {
+    return exit;
+  }
 }

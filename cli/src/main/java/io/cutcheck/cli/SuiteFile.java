@@ -1,5 +1,4 @@
 package io.cutcheck.cli;
-import java.util.Optional;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * A suite that the command line names. It is read only once, since it may be a pipe.
@@ -61,27 +61,34 @@ record SuiteFile(Suite suite, String toml) {
     return draft;
   }
 
-  static SuiteFile read(Path file, Suite.Overrides overrides) throws IOException { return read(file, overrides, Optional.empty()); }
-
-/** A suite of one query, with the names of the file if that is not null. */
-static Suite asking(String query, Path file, Suite.Overrides overrides) throws IOException {
-  if (file == null) {
-    if (!overrides.parameters().isEmpty() || !overrides.only().isEmpty()) { throw new UsageError("cutcheck: --param and --only need --suite FILE"); }
-    return InputFiles.query(query, overrides.skew());
-  } else if (!overrides.only().isEmpty()) {
-    throw new UsageError("cutcheck: --only chooses among a suite's questions, and none of them is asked here");
+  static SuiteFile read(Path file, Suite.Overrides overrides) throws IOException {
+    return read(file, overrides, Optional.empty());
   }
-  return read(file, overrides, Optional.of(query)).suite;
-}
 
-private static SuiteFile read(Path file, Suite.Overrides overrides, Optional<String> query) throws IOException {
+  /** A suite of one query, with the names of the file if that is not null. */
+  static Suite asking(String query, Path file, Suite.Overrides overrides) throws IOException {
+    if (file == null) {
+      if (!overrides.parameters().isEmpty() || !overrides.only().isEmpty()) {
+        throw new UsageError("cutcheck: --param and --only need --suite FILE");
+      }
+      return InputFiles.query(query, overrides.skew());
+    } else if (!overrides.only().isEmpty()) {
+      throw new UsageError(
+          "cutcheck: --only chooses among a suite's questions, and none of them is asked here");
+    }
+    return read(file, overrides, Optional.of(query)).suite;
+  }
+
+  private static SuiteFile read(Path file, Suite.Overrides overrides, Optional<String> query)
+      throws IOException {
     if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new UsageError(file + ": no such suite file");
     }
     try {
       String text = Files.readString(file);
       SuiteReader reader = new SuiteReader(overrides);
-      Suite suite = query.isPresent() ? reader.asking(query.get(), text, file) : reader.read(text, file);
+      Suite suite =
+          query.isPresent() ? reader.asking(query.get(), text, file) : reader.read(text, file);
       return new SuiteFile(suite, reader.isSelfContained() ? text : suite.toToml());
     } catch (SuiteError e) {
       throw new UsageError(file + ": " + e.getMessage());

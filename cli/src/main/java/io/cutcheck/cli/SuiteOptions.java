@@ -12,7 +12,10 @@ final class SuiteOptions {
   @Option(names = "--suite", paramLabel = "FILE", description = "A TOML file of queries.")
   private Path file;
 
-  @Option(names = "--query", paramLabel = "TEXT", description = "One query. With --suite it is asked alone, and may use that suite's names.")
+  @Option(
+      names = "--query",
+      paramLabel = "TEXT",
+      description = "One query. With --suite it is asked alone, and may use that suite's names.")
   private String query;
 
   @Mixin private SuiteOverrideOptions options;
@@ -31,7 +34,11 @@ final class SuiteOptions {
   }
 
   Suite suite() throws IOException {
-    if (file == null && query == null) { throw new UsageError("cutcheck: give either --suite FILE or --query TEXT"); }
-    return query == null ? SuiteFile.read(file, options.overrides()).suite() : SuiteFile.asking(query, file, options.overrides());
+    if (file == null && query == null) {
+      throw new UsageError("cutcheck: give either --suite FILE or --query TEXT");
+    }
+    return query == null
+        ? SuiteFile.read(file, options.overrides()).suite()
+        : SuiteFile.asking(query, file, options.overrides());
   }
 }

@@ -121,7 +121,7 @@ final class Expander {
     Frame frame = new Frame(query, new Span(0, query.length()), null, null, null);
     if (!definitions.isEmpty()) {
       TokenCursor tokens = new TokenCursor(Lexer.split(query));
-      
+
       expander.writeQuery(new Stretch(tokens, 0, tokens.end(), frame, null));
       expander.models.forEach(
           (name, use) -> expander.append("\n" + definitions.expandedModels().get(name), use));

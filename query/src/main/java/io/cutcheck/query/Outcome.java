@@ -142,6 +142,19 @@ public sealed interface Outcome {
     }
   }
 
-  /** A schedule whose processes are indexes into a list of names. */
-  record NamedSchedule(List<String> processes, Schedule turns) {}
+  /**
+   * A schedule whose processes are indexes into a list of names.
+   *
+   * @param holds of a witness's schedule, the delays that bring the same about in the run's own.
+   *     They are advice, which the checker does not read
+   */
+  record NamedSchedule(List<String> processes, Schedule turns, Optional<Json.Raw> holds) {
+    public NamedSchedule(List<String> processes, Schedule turns) {
+      this(processes, turns, Optional.empty());
+    }
+
+    public NamedSchedule withHolds(Json delays) {
+      return new NamedSchedule(processes, turns, Optional.of(new Json.Raw(delays.toJson())));
+    }
+  }
 }

@@ -35,21 +35,27 @@ public final class Queries {
   }
 
   /**
- * A generator for {@code select}, with the definitions of another query's suite. As a query it is the {@code any} of a {@link Tabular.Row} with its values.
- *
- * @throws QueryError if it is none. That points into {@link #inParentheses} of the text
- */
-public static Query selection(String generator, Query beside) {
-  return parse(inParentheses(generator), beside.source().definitions(), List.of(), true);
-}
+   * A generator for {@code select}, with the definitions of another query's suite. As a query it is
+   * the {@code any} of a {@link Tabular.Row} with its values.
+   *
+   * @throws QueryError if it is none. That points into {@link #inParentheses} of the text
+   */
+  public static Query selection(String generator, Query beside) {
+    return parse(inParentheses(generator), beside.source().definitions(), List.of(), true);
+  }
 
-/** The text may end in a comment. */
-public static String inParentheses(String text) { return "(" + text.strip() + (text.contains("#") ? "\n)" : ")"); }
+  /** The text may end in a comment. */
+  public static String inParentheses(String text) {
+    return "(" + text.strip() + (text.contains("#") ? "\n)" : ")");
+  }
 
-/** It gets the derived variables that it reads, and those that the other expressions do. */
-static Query parse(String written, Definitions definitions, List<Expr> others) { return parse(written, definitions, others, false); }
+  /** It gets the derived variables that it reads, and those that the other expressions do. */
+  static Query parse(String written, Definitions definitions, List<Expr> others) {
+    return parse(written, definitions, others, false);
+  }
 
-private static Query parse(String written, Definitions definitions, List<Expr> others, boolean isSelection) {
+  private static Query parse(
+      String written, Definitions definitions, List<Expr> others, boolean isSelection) {
     Query bare = parseWith(written, definitions, List.of(), isSelection);
     List<DeriveTable.Expanded> derived =
         definitions.derived().isEmpty()
@@ -60,21 +66,29 @@ private static Query parse(String written, Definitions definitions, List<Expr> o
   }
 
   private static Query parseWith(
-      String written, Definitions definitions, List<DeriveTable.Expanded> derived, boolean isSelection) {
+      String written,
+      Definitions definitions,
+      List<DeriveTable.Expanded> derived,
+      boolean isSelection) {
     if (written.length() > MAX_LENGTH) {
       throw tooLong();
     }
-    if (!isSelection && !definitions.isEmpty()) { modality(new TokenCursor(Lexer.split(written))); }
-Expander.Expansion expansion = Expander.expand(written, definitions, derived);
+    if (!isSelection && !definitions.isEmpty()) {
+      modality(new TokenCursor(Lexer.split(written)));
+    }
+    Expander.Expansion expansion = Expander.expand(written, definitions, derived);
     try {
       TokenCursor tokens = new TokenCursor(Lexer.split(expansion.text()));
       Modality modality = isSelection ? Modality.POSSIBLY : modality(tokens);
       OperatorParser parser = new OperatorParser(tokens);
       Expr predicate =
-          isSelection ? selection(parser) : tokens.position() == 0 ? parser.tabular().forEach()
-              : modality.isMeasured()
-                  ? parser.expression()
-                  : parser.tabular().notLinearizable().orElseGet(parser::expression);
+          isSelection
+              ? selection(parser)
+              : tokens.position() == 0
+                  ? parser.tabular().forEach()
+                  : modality.isMeasured()
+                      ? parser.expression()
+                      : parser.tabular().notLinearizable().orElseGet(parser::expression);
       String rest =
           expansion
               .text()
@@ -97,7 +111,11 @@ Expander.Expansion expansion = Expander.expand(written, definitions, derived);
           predicate,
           expansion.source(),
           contradictions,
-          parser.marks().with(Additions.of(isSelection ? Modality.FINALLY : modality, predicate, variables, rest)),
+          parser
+              .marks()
+              .with(
+                  Additions.of(
+                      isSelection ? Modality.FINALLY : modality, predicate, variables, rest)),
           new PreparedForms(expansion.text()));
     } catch (QueryError e) {
       throw expansion.source().locate(e);
@@ -105,14 +123,19 @@ Expander.Expansion expansion = Expander.expand(written, definitions, derived);
   }
 
   private static Expr selection(OperatorParser parser) {
-  Expr generator = parser.tabular().generatorOfValues("a generator, as in (name(p), p.term) for p in procs");
-  if (generator.descendants().filter(Tabular.Graph.class::isInstance).findFirst().orElse(null) instanceof Expr graph) {
-    throw new QueryError("select can't evaluate cycle() or reaches(); select the edges, or ask \"possibly ended and ...\"", graph.span());
+    Expr generator =
+        parser.tabular().generatorOfValues("a generator, as in (name(p), p.term) for p in procs");
+    if (generator.descendants().filter(Tabular.Graph.class::isInstance).findFirst().orElse(null)
+        instanceof Expr graph) {
+      throw new QueryError(
+          "select can't evaluate cycle() or reaches(); select the edges, or ask \"possibly ended"
+              + " and ...\"",
+          graph.span());
+    }
+    return generator;
   }
-  return generator;
-}
 
-/** Whether there are parameters and definitions with which a query expands to this text. */
+  /** Whether there are parameters and definitions with which a query expands to this text. */
   public static boolean mayExpandTo(String written, String expanded) {
     try {
       return written.equals(expanded) || Expander.mayExpandTo(written, expanded);

@@ -35,11 +35,10 @@ public final class SuiteReader {
   private final List<ModelTable> models = new ArrayList<>();
   private final List<DeriveTable> derived = new ArrayList<>();
 
-/** The settings of each file, after those of the files that it includes. */
-private final List<QuestionTable.FileSettings> files = new ArrayList<>();
+  /** The settings of each file, after those of the files that it includes. */
+  private final List<QuestionTable.FileSettings> files = new ArrayList<>();
 
-private final Map<String, QuestionTable.FileSettings> fileOfDerived = new HashMap<>();
-
+  private final Map<String, QuestionTable.FileSettings> fileOfDerived = new HashMap<>();
 
   /**
    * For each file that was read, those that it includes, directly or not; null while it is open.
@@ -88,24 +87,36 @@ private final Map<String, QuestionTable.FileSettings> fileOfDerived = new HashMa
   }
 
   /** The suite in a file's text. With a null file, there is nothing for it to include. */
-  public Suite read(String toml, Path file) throws SuiteError { collect(toml, file, true); return assemble(!stored); }
+  public Suite read(String toml, Path file) throws SuiteError {
+    collect(toml, file, true);
+    return assemble(!stored);
+  }
 
-/**
- * A suite of just this query, which has the names of the suite in a file's text, that file's {@code skew}, and the {@code unset} and {@code unseen} at the top of all its files.
- */
-public Suite asking(String query, String toml, Path file) throws SuiteError {
-  collect(toml, file, true);
-  selfContained = false;
-  Map<String, UnsetType> unset = new HashMap<>();
-  Set<String> unseen = new HashSet<>();
-  files.forEach(it -> { unset.putAll(it.unset()); unseen.addAll(it.unseen()); });
-  var settings = new QuestionTable.FileSettings(file, Map.copyOf(unset), unseen, files.getLast().skew());
-  entries.clear();
-  entries.put("query", new Entry(new QuestionTable("query", Map.of("query", query), settings), null, identity(file)));
-  return assemble(false);
-}
+  /**
+   * A suite of just this query, which has the names of the suite in a file's text, that file's
+   * {@code skew}, and the {@code unset} and {@code unseen} at the top of all its files.
+   */
+  public Suite asking(String query, String toml, Path file) throws SuiteError {
+    collect(toml, file, true);
+    selfContained = false;
+    Map<String, UnsetType> unset = new HashMap<>();
+    Set<String> unseen = new HashSet<>();
+    files.forEach(
+        it -> {
+          unset.putAll(it.unset());
+          unseen.addAll(it.unseen());
+        });
+    var settings =
+        new QuestionTable.FileSettings(file, Map.copyOf(unset), unseen, files.getLast().skew());
+    entries.clear();
+    entries.put(
+        "query",
+        new Entry(
+            new QuestionTable("query", Map.of("query", query), settings), null, identity(file)));
+    return assemble(false);
+  }
 
-private Suite assemble(boolean checksUnused) throws SuiteError {
+  private Suite assemble(boolean checksUnused) throws SuiteError {
     Definitions shared =
         Definitions.of(parameters.resolve(overrides.parameters()), definitions, traced)
             .withModels(models)
@@ -146,7 +157,8 @@ private Suite assemble(boolean checksUnused) throws SuiteError {
       throw new SuiteError("no queries; write a [table] for each, with query = 'possibly ...'");
     }
     Consequences.requireSound(questions);
-    if (checksUnused) { UnusedDefinitions.requireSound(shared, questions);
+    if (checksUnused) {
+      UnusedDefinitions.requireSound(shared, questions);
     }
     return new Suite(unambiguous(chosen(questions)), reproduce);
   }
@@ -169,23 +181,31 @@ private Suite assemble(boolean checksUnused) throws SuiteError {
   }
 
   /** A derived variable may read what its own file allows a run to lack, whichever file asks. */
-private Question withAbsencesOfDerived(Question question) {
-  Additions additions = question.query().additions();
-  if (additions.derived().isEmpty()) { return question; }
-  Map<String, UnsetType> unset = new HashMap<>(question.unset());
-  Set<String> unseen = new HashSet<>(question.unseen());
-  for (DerivedVariable variable : additions.derived()) {
-    QuestionTable.FileSettings own = fileOfDerived.getOrDefault(variable.name(), files.getLast());
-    for (String text : Lists.flatMap(variable.rules(), rule -> List.copyOf(DeclaredAbsences.mentionedIn(rule)))) {
-      if (own.unset().get(text) instanceof UnsetType type) { unset.putIfAbsent(text, type); }
-      if (own.unseen().contains(text)) { unseen.add(text); }
+  private Question withAbsencesOfDerived(Question question) {
+    Additions additions = question.query().additions();
+    if (additions.derived().isEmpty()) {
+      return question;
     }
+    Map<String, UnsetType> unset = new HashMap<>(question.unset());
+    Set<String> unseen = new HashSet<>(question.unseen());
+    for (DerivedVariable variable : additions.derived()) {
+      QuestionTable.FileSettings own = fileOfDerived.getOrDefault(variable.name(), files.getLast());
+      for (String text :
+          Lists.flatMap(
+              variable.rules(), rule -> List.copyOf(DeclaredAbsences.mentionedIn(rule)))) {
+        if (own.unset().get(text) instanceof UnsetType type) {
+          unset.putIfAbsent(text, type);
+        }
+        if (own.unseen().contains(text)) {
+          unseen.add(text);
+        }
+      }
+    }
+    parts += unset.size() + unseen.size();
+    return question.withUnset(unset).withUnseen(unseen);
   }
-  parts += unset.size() + unseen.size();
-  return question.withUnset(unset).withUnseen(unseen);
-}
 
-private Question resolved(Question question, Definitions shared) {
+  private Question resolved(Question question, Definitions shared) {
     Map<String, UnsetType> declared = question.unset();
     if (!resolvedUnset.containsKey(declared)) {
       Map<String, UnsetType> all = UnsetParameters.resolved(declared, shared);
@@ -292,7 +312,9 @@ private Question resolved(Question question, Definitions shared) {
       derived.add(DeriveTable.read(entry.getKey(), entry.getValue()));
     }
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
-    usual.skew().ifPresent(skew -> includers.add(file, below, skew)); files.add(usual); table(DeriveTable.KEY, settings).keySet().forEach(name -> fileOfDerived.put(name, usual));
+    usual.skew().ifPresent(skew -> includers.add(file, below, skew));
+    files.add(usual);
+    table(DeriveTable.KEY, settings).keySet().forEach(name -> fileOfDerived.put(name, usual));
     for (Map.Entry<String, Object> table : top.entrySet()) {
       String name = table.getKey();
       Entry entry =

@@ -25,6 +25,7 @@ final class VerdictJson {
   private Witness witness;
   private GraphNode failingKey;
   private NamedSchedule replay;
+  private Json holds;
   private NamedSchedule schedule;
   private Outcome.Invalid error;
   private List<String> warnings = List.of();
@@ -107,6 +108,10 @@ final class VerdictJson {
     }
     if (witness.schedule().isPresent()) {
       writeSchedule(witness.schedule().get(), json);
+      if (witness.schedule().get().holds().orElse(null) instanceof Json holds) {
+        json.writeFieldName("holds");
+        holds.write(json);
+      }
     }
     json.writeEndObject();
   }
@@ -222,7 +227,7 @@ final class VerdictJson {
               witness.processes(),
               witness.states(),
               Optional.ofNullable(failingKey),
-              Optional.ofNullable(replay));
+              Optional.ofNullable(replay).map(it -> holds == null ? it : it.withHolds(holds)));
       details.put(BoundWitness.KEY, new BoundWitness(witness));
     }
   }
@@ -232,6 +237,8 @@ final class VerdictJson {
       failingKey = GraphNode.read(json.tree());
     } else if (key.equals("schedule")) {
       replay = readSchedule(json);
+    } else if (key.equals("holds")) {
+      holds = json.raw();
     } else if (key.equals("cut")) {
       Map<String, Integer> cut = json.map(JsonReader::integer);
       witness = new Witness(List.copyOf(cut.keySet()), List.copyOf(cut.values()));

@@ -704,7 +704,7 @@ class LateCallsTest {
     }
     routes.remove("POST /v1/suites/{suite}/reports"); // It only reads.
     routes.remove("POST /v1/runs/{run}/plans"); // It only reads.
- routes.remove("POST /v1/runs/{run}/rows"); // It only reads.
+    routes.remove("POST /v1/runs/{run}/rows"); // It only reads.
     return routes;
   }
 

@@ -69,46 +69,84 @@ class PageCallsTest {
   }
 
   @Test
-void selectPrintsTheSameRowsAsOnThisMachine() throws Exception {
-  Path suite = Files.writeString(folder.resolve("derived.toml"), "[derive.heard]\ninit = 0\nstep = 'prev(e).heard + count(true for m in receives(e))'\n");
-  String rows = "(name(p), p.heard, p.heard > 1, \"=1\") for p in procs";
-  Ran local = cutcheck("select", rows, LEASES, "--suite", suite);
-  assertThat(local.out()).hasLineCount(3);
-  Ran remote = cutcheck("select", rows, "--suite", suite, "--batch=night", "--server=" + cluster.servers());
-  assertThat(remote.exit()).as(remote.err()).isZero();
-  assertThat(remote.out()).isEqualTo(local.out());
-  Ran missing = cutcheck("select", "name(p) for p in procs", "none", "leases", "--server=" + cluster.servers());
-  assertThat(missing.exit()).isEqualTo(2);
-  assertThat(missing.out()).hasLineCount(3);
-  assertThat(cutcheck("select", "1 for p in procs", "--batch=none", "--server=" + cluster.servers()).exit()).isEqualTo(2);
-  api.post("/v1/runs/leases/rows", "{\"select\":\"p.none for p in procs\"}").is(422);
-  api.post("/v1/runs/leases/rows", "{\"select\":\"1 for p in procs\",\"suite\":\"[\"}").is(422);
-  api.post("/v1/runs/leases/rows", "{}").is(400);
-}
+  void selectPrintsTheSameRowsAsOnThisMachine() throws Exception {
+    Path suite =
+        Files.writeString(
+            folder.resolve("derived.toml"),
+            "[derive.heard]\n"
+                + "init = 0\n"
+                + "step = 'prev(e).heard + count(true for m in receives(e))'\n");
+    String rows = "(name(p), p.heard, p.heard > 1, \"=1\") for p in procs";
+    Ran local = cutcheck("select", rows, LEASES, "--suite", suite);
+    assertThat(local.out()).hasLineCount(3);
+    Ran remote =
+        cutcheck(
+            "select", rows, "--suite", suite, "--batch=night", "--server=" + cluster.servers());
+    assertThat(remote.exit()).as(remote.err()).isZero();
+    assertThat(remote.out()).isEqualTo(local.out());
+    Ran missing =
+        cutcheck(
+            "select", "name(p) for p in procs", "none", "leases", "--server=" + cluster.servers());
+    assertThat(missing.exit()).isEqualTo(2);
+    assertThat(missing.out()).hasLineCount(3);
+    assertThat(
+            cutcheck("select", "1 for p in procs", "--batch=none", "--server=" + cluster.servers())
+                .exit())
+        .isEqualTo(2);
+    api.post("/v1/runs/leases/rows", "{\"select\":\"p.none for p in procs\"}").is(422);
+    api.post("/v1/runs/leases/rows", "{\"select\":\"1 for p in procs\",\"suite\":\"[\"}").is(422);
+    api.post("/v1/runs/leases/rows", "{}").is(400);
+  }
 
-@Test
-void aQueryWithDerivedVariablesHasItsVerdictProofAndDiagram() throws Exception {
-  api.put("/v1/suites/derived", "[derive.n]\ninit = 0\nstep = 'prev(e).n + 1'\n[many]\nquery = 'possibly any(p.n > 1 for p in procs)'\n[all]\nquery = 'finally sum(p.n for p in procs) - count(true for e in events)'\n").is(201);
-  api.put("/v1/runs/leases/checks/derived", "").is(202);
-  JsonNode verdicts = api.get("/v1/runs/leases/checks/derived?wait=60&proofs=true").is(200).json().get("verdicts");
-  assertThat(verdicts.at("/0/status").asText()).isEqualTo("held");
-  assertThat(verdicts.at("/1/value").asText()).isEqualTo("0");
-  for (String view : List.of("diagram?name=many", "diagram?name=all", "diagnosis?name=many")) { api.get("/v1/runs/leases/checks/derived/" + view).is(200); }
-}
+  @Test
+  void aQueryWithDerivedVariablesHasItsVerdictProofAndDiagram() throws Exception {
+    api.put(
+            "/v1/suites/derived",
+            "[derive.n]\n"
+                + "init = 0\n"
+                + "step = 'prev(e).n + 1'\n"
+                + "[many]\n"
+                + "query = 'possibly any(p.n > 1 for p in procs)'\n"
+                + "[all]\n"
+                + "query = 'finally sum(p.n for p in procs) - count(true for e in events)'\n")
+        .is(201);
+    api.put("/v1/runs/leases/checks/derived", "").is(202);
+    JsonNode verdicts =
+        api.get("/v1/runs/leases/checks/derived?wait=60&proofs=true")
+            .is(200)
+            .json()
+            .get("verdicts");
+    assertThat(verdicts.at("/0/status").asText()).isEqualTo("held");
+    assertThat(verdicts.at("/1/value").asText()).isEqualTo("0");
+    for (String view : List.of("diagram?name=many", "diagram?name=all", "diagnosis?name=many")) {
+      api.get("/v1/runs/leases/checks/derived/" + view).is(200);
+    }
+  }
 
-@Test
-void getGivesAFolderWithTheSameRun() {
-  Path copy = folder.resolve("got/leases");
-  Ran ran = cutcheck("get", "leases", "--out", copy, "--server=" + cluster.servers());
-  assertThat(ran.exit()).as(ran.err()).isZero();
-  String events = "(name(e), seq(e), label(e), ts(e)) for e in events";
-  assertThat(cutcheck("select", events, copy).out()).isNotEmpty().isEqualTo(cutcheck("select", events, LEASES).out());
-  assertThat(cutcheck("get", "leases", "--out", copy, "--server=" + cluster.servers()).exit()).isEqualTo(2);
-  assertThat(cutcheck("get", "none", "--out", folder.resolve("got/none"), "--server=" + cluster.servers()).exit()).isEqualTo(2);
-  assertThat(folder.resolve("got").toFile().list()).containsExactly("leases");
-}
+  @Test
+  void getGivesAFolderWithTheSameRun() {
+    Path copy = folder.resolve("got/leases");
+    Ran ran = cutcheck("get", "leases", "--out", copy, "--server=" + cluster.servers());
+    assertThat(ran.exit()).as(ran.err()).isZero();
+    String events = "(name(e), seq(e), label(e), ts(e)) for e in events";
+    assertThat(cutcheck("select", events, copy).out())
+        .isNotEmpty()
+        .isEqualTo(cutcheck("select", events, LEASES).out());
+    assertThat(cutcheck("get", "leases", "--out", copy, "--server=" + cluster.servers()).exit())
+        .isEqualTo(2);
+    assertThat(
+            cutcheck(
+                    "get",
+                    "none",
+                    "--out",
+                    folder.resolve("got/none"),
+                    "--server=" + cluster.servers())
+                .exit())
+        .isEqualTo(2);
+    assertThat(folder.resolve("got").toFile().list()).containsExactly("leases");
+  }
 
-@Test
+  @Test
   void badRequestsAreRefusedAndExtremeOnesBounded() throws Exception {
     api.get("/page/Page.class").is(404);
     api.get("/page/..%2FPage.class").is(400);

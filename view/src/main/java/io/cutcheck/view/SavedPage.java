@@ -242,7 +242,7 @@ public final class SavedPage {
             Question question = suite.questions().get(index);
             String key = kept.report().run() + "/" + verdict.name();
             Diagnosis diagnosis =
-                Diagnosis.in(verdict).orElseGet(() -> diagnoser.diagnose(question, status, false));
+                Diagnosis.in(verdict).orElseGet(() -> diagnoser.diagnose(question, verdict, false));
             save("diagnosis/" + key, new String(diagnosis.toBytes(), UTF_8));
             SpaceTimeDiagram diagram =
                 diagnosis

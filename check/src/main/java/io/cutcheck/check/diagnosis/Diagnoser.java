@@ -80,8 +80,7 @@ public final class Diagnoser {
       Question question = suite.questions().get(verdicts.size());
       verdicts.add(
           verdict.isUnexpected()
-              ? verdict.withDetail(
-                  Diagnosis.DETAIL, diagnose(question, verdict.status(), withMargin))
+              ? verdict.withDetail(Diagnosis.DETAIL, diagnose(question, verdict, withMargin))
               : verdict);
     }
     return report.withVerdicts(verdicts);
@@ -89,15 +88,26 @@ public final class Diagnoser {
 
   /** The margin takes about ten more checks of the question, and so is found only on request. */
   public Diagnosis diagnose(Question question, Status status, boolean withMargin) {
+    return diagnose(question, status, Optional.empty(), withMargin);
+  }
+
+  /** With its witness, it can also say what to delay. */
+  public Diagnosis diagnose(Question question, Verdict verdict, boolean withMargin) {
+    return diagnose(question, verdict.status(), verdict.outcome().anyWitness(), withMargin);
+  }
+
+  private Diagnosis diagnose(
+      Question question, Status status, Optional<Outcome.Witness> witness, boolean withMargin) {
     startNanos = System.nanoTime();
     patient = withMargin;
     try {
       Checker extended = checker.on(question, options.safePoint());
       if (!extended.equals(checker)) {
         return new Diagnoser(extended.trace(), extended, given)
-            .diagnose(question, status, withMargin);
+            .diagnose(question, status, witness, withMargin);
       }
-      return findOut(UnsetKeys.resolved(question.on(trace), new Run(trace)), status, withMargin);
+      return findOut(
+          UnsetKeys.resolved(question.on(trace), new Run(trace)), status, witness, withMargin);
     } catch (PatienceExhausted _) {
       return Diagnosis.saying(List.of("Finding out more about it would take too long."));
     } catch (CancellationException e) {
@@ -112,9 +122,10 @@ public final class Diagnoser {
     }
   }
 
-  private Diagnosis findOut(Question question, Status status, boolean withMargin) {
+  private Diagnosis findOut(
+      Question question, Status status, Optional<Outcome.Witness> witness, boolean withMargin) {
     if (status == Status.HELD && question.query().modality() == Modality.POSSIBLY) {
-      return ofHeld(question, withMargin);
+      return ofHeld(question, witness, withMargin);
     }
     // A near miss is looked for by joins and by loosening, and neither knows of generators.
     if (question.query().predicate().hasTabularForm()) {
@@ -130,7 +141,8 @@ public final class Diagnoser {
     return new Diagnosis(sentences, Optional.empty(), Optional.empty(), nearest);
   }
 
-  private Diagnosis ofHeld(Question question, boolean withMargin) {
+  private Diagnosis ofHeld(
+      Question question, Optional<Outcome.Witness> witness, boolean withMargin) {
     Timestamps times = trace.timestamps();
     if (!times.any() || times.firstIncomparable() >= 0) {
       return Diagnosis.saying(
@@ -143,6 +155,15 @@ public final class Diagnoser {
         question.query().predicate().hasTabularForm()
             ? byLeastSkew(question, sentences)
             : withinLimits(() -> happened(question, meter, sentences));
+    if (happened.equals(Optional.of(false))
+        && !question.query().judgesSchedules()
+        && witness.isPresent()) {
+      checker
+          .explainer(question, options.safePoint())
+          .holdsFor(witness.get().cut())
+          .inWords()
+          .ifPresent(sentences::add);
+    }
     if (withMargin && BeforePolarity.mayMake(question.query().predicate(), true)) {
       sentences.add(
           "It has no margin: before(...) follows the bound on skew, so it may hold under a small"

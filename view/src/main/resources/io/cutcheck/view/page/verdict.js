@@ -21,6 +21,7 @@ function sentences(verdict) {
     case 'never_held':
       return [`False at every consistent cut: ${verdict.coverage}`];
     case 'measured':
+      if (/^\s*(#.*\n\s*)*finally\b/.test(verdict.query)) return [`It is ${number(verdict.value)} at the end of the run.`];
       if (verdict.tolerance) {
         return [`It is ${number(verdict.value)} at the cut that is drawn below. The peak is at least`
           + ` ${number(verdict.at_least)} and at most ${number(verdict.at_most)}, which is within its tolerance.`];

@@ -309,15 +309,21 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** Writes a tar of the run's logs to the file. */
-public void downloadLogs(String run, Path file) throws IOException, InterruptedException { body(servers.download(runPath(run) + "/logs", file)); }
+  public void downloadLogs(String run, Path file) throws IOException, InterruptedException {
+    body(servers.download(runPath(run) + "/logs", file));
+  }
 
-/** The {@code rows} that a generator yields at the end of a run. The suite is self-contained, or null. */
-public ObjectNode select(String run, String generator, String suite) throws IOException, InterruptedException {
-  String body = JSON.createObjectNode().put("select", generator).put("suite", suite).toString();
-  return json(servers.send("POST", runPath(run) + "/rows", ofString(body)));
-}
+  /**
+   * The {@code rows} that a generator yields at the end of a run. The suite is self-contained, or
+   * null.
+   */
+  public ObjectNode select(String run, String generator, String suite)
+      throws IOException, InterruptedException {
+    String body = JSON.createObjectNode().put("select", generator).put("suite", suite).toString();
+    return json(servers.send("POST", runPath(run) + "/rows", ofString(body)));
+  }
 
-/** Writes a backup of the catalog to the file. */
+  /** Writes a backup of the catalog to the file. */
   public void backUp(Path file) throws IOException, InterruptedException {
     body(servers.download("/v1/cluster/backup", file));
   }

@@ -24,9 +24,17 @@ public final class QuestionMemory {
 
   private QuestionMemory() {}
 
-  /** For the edges, operations, values or derived variables that any one of these lists, on a run with so many events. */
+  /**
+   * For the edges, operations, values or derived variables that any one of these lists, on a run
+   * with so many events.
+   */
   public static long ofRows(List<Question> questions, long events) {
-    return Lists.any(questions, it -> it.query().hasTabularForm() || !it.query().additions().isEmpty() || it.query().modality() == Modality.FINALLY)
+    return Lists.any(
+            questions,
+            it ->
+                it.query().hasTabularForm()
+                    || !it.query().additions().isEmpty()
+                    || it.query().modality() == Modality.FINALLY)
         ? ROW_BYTES_AN_EVENT * events
         : 0;
   }

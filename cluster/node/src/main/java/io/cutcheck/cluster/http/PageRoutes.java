@@ -1,9 +1,6 @@
 package io.cutcheck.cluster.http;
-import io.cutcheck.cluster.catalog.check.AskQuery;
-import io.cutcheck.query.SelectRequest;
-import io.cutcheck.query.Suite;
-import io.cutcheck.query.SuiteError;
 
+import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
@@ -11,6 +8,9 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.SelectRequest;
+import io.cutcheck.query.Suite;
+import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.view.PageAssets;
 import io.cutcheck.view.diagram.DiagramRequest;
@@ -26,11 +26,11 @@ import java.util.concurrent.ConcurrentHashMap;
 /** The web page, and the calls with which it looks into one run. */
 public record PageRoutes(ResourceLookup lookup, NodeServices services) {
   /** Of the suite that lends {@code select} its names: see {@link SuiteReader#parts}. */
-private static final long MOST_PARTS = 10_000;
+  private static final long MOST_PARTS = 10_000;
 
-private static final long BYTES_A_PART = 150;
+  private static final long BYTES_A_PART = 150;
 
-/** All calls share one copy of each file, so a client that does not read holds none. */
+  /** All calls share one copy of each file, so a client that does not read holds none. */
   private static final Map<String, PageFile> FILES = new ConcurrentHashMap<>();
 
   private record PageFile(String mediaType, byte[] plain, byte[] gzipped) {
@@ -60,7 +60,8 @@ private static final long BYTES_A_PART = 150;
         call ->
             call.replyAboutOwnRuns(
                 200, services.views().vocabulary(lookup.run(call), call::clientHasGone)));
-    routes.readWithBody("/v1/runs/{run}/plans", this::plan); routes.readWithBody("/v1/runs/{run}/rows", this::select);
+    routes.readWithBody("/v1/runs/{run}/plans", this::plan);
+    routes.readWithBody("/v1/runs/{run}/rows", this::select);
   }
 
   private static void file(HttpCall call, String name) throws IOException {
@@ -159,21 +160,26 @@ private static final long BYTES_A_PART = 150;
   }
 
   private void select(HttpCall call) throws IOException, InterruptedException {
-  SelectRequest request = call.json(SelectRequest.class, 4 * AskQuery.MAX_QUESTION_BYTES);
-  if (request == null || request.select() == null) { throw new HttpProblem(400, "the body must be like {\"select\": \"name(p) for p in procs\"}"); }
-  RunRow run = lookup.run(call);
-  try (var _ = call.hold(AdHocQuestion.treeBytes(request.select() + request.suite()) + BYTES_A_PART * MOST_PARTS)) {
-    Question question = request.question(MOST_PARTS);
-    lookup.withinLimit(new Suite(List.of(question)));
-    call.replyAboutOwnRuns(200, services.views().select(run, question, call::clientHasGone));
-  } catch (QueryError e) {
-    throw HttpProblem.pointingAt(e);
-  } catch (SuiteError e) {
-    throw new HttpProblem(422, e.getMessage());
+    SelectRequest request = call.json(SelectRequest.class, 4 * AskQuery.MAX_QUESTION_BYTES);
+    if (request == null || request.select() == null) {
+      throw new HttpProblem(400, "the body must be like {\"select\": \"name(p) for p in procs\"}");
+    }
+    RunRow run = lookup.run(call);
+    try (var _ =
+        call.hold(
+            AdHocQuestion.treeBytes(request.select() + request.suite())
+                + BYTES_A_PART * MOST_PARTS)) {
+      Question question = request.question(MOST_PARTS);
+      lookup.withinLimit(new Suite(List.of(question)));
+      call.replyAboutOwnRuns(200, services.views().select(run, question, call::clientHasGone));
+    } catch (QueryError e) {
+      throw HttpProblem.pointingAt(e);
+    } catch (SuiteError e) {
+      throw new HttpProblem(422, e.getMessage());
+    }
   }
-}
 
-private void plan(HttpCall call) throws IOException, InterruptedException {
+  private void plan(HttpCall call) throws IOException, InterruptedException {
     Question question = AdHocQuestion.read(call, lookup).question();
     try (var _ = call.hold(AdHocQuestion.treeBytes(question.query().text()))) {
       call.replyAboutOwnRuns(

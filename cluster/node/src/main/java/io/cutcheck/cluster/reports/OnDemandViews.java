@@ -122,7 +122,7 @@ public final class OnDemandViews {
               clientGone,
               trace ->
                   new Diagnoser(trace, new Checker(trace), work.options())
-                      .diagnose(question.asDecidedEarlier(), verdict.status(), withMargin));
+                      .diagnose(question.asDecidedEarlier(), verdict, withMargin));
       diagnoses.put(key, diagnosis);
     }
     return diagnosis;
@@ -135,11 +135,16 @@ public final class OnDemandViews {
   }
 
   /** See {@link Checker#select}. */
-public SelectedRows select(RunRow run, Question selection, BooleanSupplier clientGone) throws IOException, InterruptedException {
-  return work.call(run, List.of(selection), clientGone, trace -> SelectedRows.of(trace, selection, work.options()));
-}
+  public SelectedRows select(RunRow run, Question selection, BooleanSupplier clientGone)
+      throws IOException, InterruptedException {
+    return work.call(
+        run,
+        List.of(selection),
+        clientGone,
+        trace -> SelectedRows.of(trace, selection, work.options()));
+  }
 
-/** See {@link Checker#explain}. */
+  /** See {@link Checker#explain}. */
   public Checker.Explanation plan(RunRow run, Question question, BooleanSupplier clientGone)
       throws IOException, InterruptedException {
     return work.call(
