@@ -33,7 +33,7 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.cutcheck");
 
-  /** Plain columns, audited indexes, a hash table, and what it takes to read a run. */
+  /** Plain columns, audited indexes, a hash table, and what it takes to read or extend a run. */
   private static final String SHARED_WITH_THE_CHECKER =
       """
       (?x) (Variable|MapVariable|Field|Strings):(name|type|size|get|first|state|value|message
@@ -49,6 +49,8 @@ class ArchitectureTest {
               |timestampRanks|timestamps|variables)
       | (HybridTable|ValueType|Traces|RunSource|IgnoredFiles|Limits|RejectedRun|Problem|Code
         |StoredDoubts):.*
+      | AddedColumns?:(<init>|add|assign|build|put|remove|size|strings) | Strings:add
+      | Trace:hasAddedColumns | MapVariable:hasDeclaredStringKeys
       """;
 
   @Test
