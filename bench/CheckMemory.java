@@ -43,7 +43,7 @@ class CheckMemory {
           reading >> 20,
           peak - idle >> 20,
           TraceLoader.memoryToCheck(trace.memoryBytes(), trace.events().count(), suite.questions().size())
-              + QuestionMemory.ofRows(suite.questions(), trace.events().count()) >> 20);
+              + QuestionMemory.ofLargest(suite.questions(), trace.events().count()) >> 20);
     }
   }
 

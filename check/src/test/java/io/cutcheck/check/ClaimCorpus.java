@@ -9,6 +9,7 @@ import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
 import io.cutcheck.query.ClockSkew;
+import io.cutcheck.query.Lists;
 import io.cutcheck.testkit.QueryClass;
 import io.cutcheck.testkit.QuietQueries;
 import io.cutcheck.testkit.RandomHistoryQueries;
@@ -53,9 +54,11 @@ final class ClaimCorpus {
 
   /** The first rounds, and three later ones in which a planted bug once escaped. */
   static List<Claim> committed(Path scratch) {
-    return ofRounds(
-        IntStream.concat(IntStream.range(0, FIRST_ROUNDS), IntStream.of(5002, 5008, 5015)),
-        scratch);
+    return Lists.concat(
+        ofRounds(
+            IntStream.concat(IntStream.range(0, FIRST_ROUNDS), IntStream.of(5002, 5008, 5015)),
+            scratch),
+        WindowClaims.of(0));
   }
 
   static List<Claim> ofRounds(IntStream rounds, Path scratch) {

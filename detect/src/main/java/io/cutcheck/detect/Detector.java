@@ -12,6 +12,7 @@ import io.cutcheck.detect.join.JoinQuery;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.scan.JoinResult;
+import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.loops.FullCut;
 import io.cutcheck.detect.normal.Statistics;
 import io.cutcheck.detect.order.EventOrder;
@@ -97,6 +98,12 @@ public final class Detector {
   public Decision decide(Query asked, Budget budget, Workers workers) {
     Query query = new Statistics(trace).lowered(asked);
     if (!query.hasTabularForm()) {
+      if (EngineLimits.WINDOWS_FIRST && query.modality() == Modality.POSSIBLY) {
+        Decision forced = byWindows(query, budget.larger(), budget, workers);
+        if (!(forced instanceof Decision.Incomplete)) {
+          return forced;
+        }
+      }
       Plan plan = planner.plan(query, budget.planning());
       return query.modality() == Modality.POSSIBLY && suitsWindows(plan, budget)
           ? byWindowsAndSearch(query, plan, budget, workers)
@@ -138,6 +145,9 @@ public final class Detector {
     Query query = new Statistics(trace).withoutDistinct(asked);
     if (query.predicate().hasTabularForm()) {
       return new Ascent(decide(query, budget, workers), Optional.empty());
+    }
+    if (EngineLimits.WINDOWS_FIRST && windowsToCome && budget.forWindows() > 0) {
+      return Ascent.LEFT_TO_WINDOWS;
     }
     Climb climb =
         windowsToCome && budget.forWindows() > 0 ? Climb.BEFORE_WINDOWS : Climb.BEFORE_SEARCH;

@@ -24,7 +24,7 @@ public final class EngineLimits {
    * The default budget has so many more steps for windows and their check, but no more than so many
    * for each event.
    */
-  public static final long DEFAULT_WINDOW_STEPS = 40_000_000_000L;
+  public static final long DEFAULT_WINDOW_STEPS = 15_000_000_000L;
 
   public static final long DEFAULT_WINDOW_STEPS_PER_EVENT = 125_000;
 
@@ -36,6 +36,13 @@ public final class EngineLimits {
 
   /** On a shorter run they would get too few steps to do what the search could not. */
   public static final int LEAST_EVENTS_FOR_WINDOWS = 10_000;
+
+  /**
+   * With {@code -Dcutcheck.windowsFirst=true}, windows go before all rules, on a run of any size.
+   * It lets outside oracles test them, and gains nothing else. It is off because it is slow and
+   * changes witnesses, so never turn it on for a node. See journal/solver.md.
+   */
+  public static final boolean WINDOWS_FIRST = Boolean.getBoolean("cutcheck.windowsFirst");
 
   /** So that a limit in passes leaves room for a formula's own costs on a short run. */
   public static final int LEAST_STEPS_PER_PASS = 100_000;

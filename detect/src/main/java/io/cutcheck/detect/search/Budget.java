@@ -83,6 +83,9 @@ public final class Budget {
 
   private long defaultForWindows() {
     int events = trace.events().count();
+    if (EngineLimits.WINDOWS_FIRST) {
+      return DEFAULT_STEPS;
+    }
     return events < EngineLimits.LEAST_EVENTS_FOR_WINDOWS
         ? 0
         : Math.min(

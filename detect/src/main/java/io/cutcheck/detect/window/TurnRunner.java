@@ -15,6 +15,10 @@ import java.util.Optional;
  */
 final class TurnRunner {
   private static final int TURNS_BEFORE_HALVING = 12;
+
+  /** A turn ends after about so many efforts, and hands back the parts that it has not tried. */
+  private static final int TURN_EFFORTS = 16;
+
   private static final long MOST_EFFORT = 1L << 40;
 
   private final TickWindows windows;
@@ -56,6 +60,11 @@ final class TurnRunner {
 
   private void visit(Window given, CutBox box, CutFunction function) {
     Window window = given.boundedBy(function.greatest);
+    if (meter.used() / TURN_EFFORTS / WindowEncoding.STEPS_PER_SOLVER_STEP > window.effort()
+        && !parts.isEmpty()) {
+      parts.add(window);
+      return;
+    }
     if (function.isConstant() && function.least > best()) {
       better = Optional.of(new BestCut(box.low(), function.least));
     }

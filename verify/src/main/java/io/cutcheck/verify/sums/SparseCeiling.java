@@ -15,7 +15,7 @@ import java.util.Arrays;
  */
 final class SparseCeiling {
   /** About what one weight costs, where an event of a plain pass costs 2. */
-  static final int STEPS_PER_WEIGHT = 24;
+  private static final int STEPS_PER_WEIGHT = 24;
 
   private final CutInterval cuts;
   private final HappenedBefore order;

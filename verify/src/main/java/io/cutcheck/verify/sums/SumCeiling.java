@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
  * not imply is left out, which is always safe.
  */
 final class SumCeiling {
+  /** With more open events than so many for each that has a weight, only those are visited. */
+  private static final int DENSE_EVENTS_A_WEIGHT = 24;
+
   private final GroundTerm sum;
   private final ConjunctSlice slice;
   private final ArcCheck arcs;
@@ -88,7 +91,7 @@ final class SumCeiling {
         amounts[arc] = 0;
       }
     }
-    if (SparseCeiling.STEPS_PER_WEIGHT * (2L * flow.arcs() + changesIn(cuts)) < cuts.width()) {
+    if (DENSE_EVENTS_A_WEIGHT * (2L * flow.arcs() + changesIn(cuts)) < cuts.width()) {
       var sparse = new SparseCeiling(sum, cuts);
       for (int arc = 0; arc < amounts.length; arc++) {
         sparse.add(flow.from()[arc], -amounts[arc]);

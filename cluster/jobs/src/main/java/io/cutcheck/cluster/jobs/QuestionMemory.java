@@ -22,21 +22,48 @@ public final class QuestionMemory {
   /** Isolation levels have the most rows, and took 130. bench/CheckMemory.java measures it. */
   private static final long ROW_BYTES_AN_EVENT = 200;
 
+  /** The stretches that are kept written out. */
+  private static final long WINDOW_BYTES_AN_EVENT =
+      (long) (100 * EngineLimits.KEPT_PARTS_PER_EVENT);
+
   private QuestionMemory() {}
 
   /**
-   * For the edges, operations, values or derived variables that any one of these lists, on a run
+   * For the edges, operations, values, derived variables or windows of any one of these, on a run
    * with so many events.
    */
-  public static long ofRows(List<Question> questions, long events) {
-    return Lists.any(
+  public static long ofLargest(List<Question> questions, long events) {
+    boolean hasRows =
+        Lists.any(
             questions,
             it ->
                 it.query().hasTabularForm()
                     || !it.query().additions().isEmpty()
-                    || it.query().modality() == Modality.FINALLY)
-        ? ROW_BYTES_AN_EVENT * events
-        : 0;
+                    || it.query().modality() == Modality.FINALLY);
+    boolean hasWindows =
+        events >= EngineLimits.LEAST_EVENTS_FOR_WINDOWS
+            && Lists.any(questions, QuestionMemory::isLikelyForWindows);
+    return Math.max(
+        hasRows ? ROW_BYTES_AN_EVENT * events : 0, hasWindows ? WINDOW_BYTES_AN_EVENT * events : 0);
+  }
+
+  /** A peak of a total whose members each depend on several processes or messages. */
+  private static boolean isLikelyForWindows(Question question) {
+    return question.query().modality().isPeak()
+        && question
+            .query()
+            .predicate()
+            .contains(
+                it ->
+                    it instanceof Expr.Aggregate total
+                        && (total.fold() == Expr.Fold.COUNT || total.fold() == Expr.Fold.SUM)
+                        && isOfSeveral(total));
+  }
+
+  private static boolean isOfSeveral(Expr.Aggregate total) {
+    return total.clauses().size() > 1
+        || total.clauses().getFirst().domain() instanceof Expr.Domain.ProcessPairs
+        || Lists.any(total.children(), it -> it.contains(Expr.Aggregate.class::isInstance));
   }
 
   public static long of(Question question, int processes) {

@@ -75,7 +75,7 @@ public final class TraceLoader {
 
   public static long memoryToCheck(RunRow run, Suite suite) {
     return memoryToCheck(run.facts().memoryBytes(), run.facts().events(), suite.questions().size())
-        + QuestionMemory.ofRows(suite.questions(), run.facts().events());
+        + QuestionMemory.ofLargest(suite.questions(), run.facts().events());
   }
 
   /**

@@ -14,8 +14,13 @@ class QuestionMemoryTest {
   @Test
   void aSuiteWithAGraphGetsRoomForItsRowsOnce() {
     Question graph = Question.adHoc("possibly ended and cycle((src(m), dst(m)) for m in sent)");
-    assertThat(QuestionMemory.ofRows(List.of(TRIPLES), 2_000_000)).isZero();
-    assertThat(QuestionMemory.ofRows(List.of(TRIPLES, graph, graph), 2_000_000))
+    assertThat(QuestionMemory.ofLargest(List.of(TRIPLES), 2_000_000)).isZero();
+    Question keys =
+        Question.adHoc("highest count(any(k in p.x for p in procs) for k in keys(\"x\"))");
+    Question plain = Question.adHoc("highest count(p.busy for p in procs)");
+    assertThat(QuestionMemory.ofLargest(List.of(plain, keys), 2_000_000)).isEqualTo(300_000_000);
+    assertThat(QuestionMemory.ofLargest(List.of(plain), 2_000_000)).isZero();
+    assertThat(QuestionMemory.ofLargest(List.of(TRIPLES, graph, graph), 2_000_000))
         .isEqualTo(400_000_000);
   }
 

@@ -57,7 +57,7 @@ public record OnDemandWork(
     var history = new ServiceHistory(clock.nanoTime());
     long memory =
         TraceLoader.memoryToCheck(run)
-            + QuestionMemory.ofRows(asked, run.facts().events())
+            + QuestionMemory.ofLargest(asked, run.facts().events())
             + asked.stream()
                 .mapToLong(question -> QuestionMemory.of(question, run.facts().processes()))
                 .max()
