@@ -26,6 +26,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [import-doubts](import-doubts.md) | what an importer doubts is stored in the logs, and warns in every check |
 | | [reading-producers](reading-producers.md) | real exports, ShiViz files and tars; what the cookbook had assumed |
 | | [column-logs](column-logs.md) | a second encoding of logs: the review of its specification, the tape, and the writers |
+| | [column-reader](column-reader.md) | reading and converting column logs; when two logs are the same; why no parser is generated |
 | | [outside-assumptions](outside-assumptions.md) | the JVM's exit codes and options, TOML 1.1, and dependencies |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |

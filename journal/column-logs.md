@@ -78,16 +78,9 @@ The lock went too. 3.1 lets a log be resumed while its first writer is still the
 
 The changes were not timed. The tape's running CRC adds a call for each event.
 
-## Open questions
+## Reading them
 
-1. **When are two logs the same?** The digest is of the text's bytes, catalogs hold it, and a converted log has other bytes. A source's hash in the header would be only a claim: a faulty converter
-   could make different logs pass for the same. Proposed: a column log is hashed as its own bytes, and `submit`'s converter is deterministic, and fixed with the version. If an upload differs
-   from the stored run in encoding or in blocks, the node compares their events. That leaves an expired run, and one run sent under two names in two encodings. For those the client could send the JSON's
-   digest, to be used only to refuse.
-2. **A stored tar may already have a file named `x.cut`,** which was ignored. It must stay so, or the run would no longer open. The run's row has to say which endings were logs when it was accepted.
-4. **If `submit` converts, the cluster's only copy is the converter's output,** and `GET /logs` returns columns to a program that expects JSON. Proposed: `verify`'s own decoder is held against the
-   JSON in CI, and `/logs` converts back unless columns are asked for. What would it cost to compare each conversion with its source?
-5. **Can the lost order of names change a report?** Strings are numbered as they are first met. If a witness depends on those numbers, the assembler must number them in an order that no encoding affects.
+[column-reader](column-reader.md) has the reader, the converter, and the answers to the draft's questions 1, 2, 4 and 5.
 
 ## The writers
 

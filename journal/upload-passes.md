@@ -44,7 +44,7 @@ and the last row of the measurements puts a pass with CRCs at about 0.03 s.
 
 ## What is left, largest first
 
-1. Decompressing and parsing JSON, which is most of the 3.56 s. See [column-logs](column-logs.md).
+1. Decompressing and parsing JSON, which is most of the 3.56 s. See [column-reader](column-reader.md).
 2. The text's SHA-256, 0.40 s at this machine's 1.45 GB/s. Column logs have an eighth of the bytes.
 3. A job that moves to another node, or a new question about a stored run, hashes the stored file before and after parsing it (`ReplicaReader.read`). The second could be a CRC, for about 0.05 s.
 4. The owner's hash could be the check after the parse, for one read fewer.
