@@ -56,7 +56,7 @@ It would need a cache of classes across runs, since compiling one costs as much.
 ## On nodes
 
 Seconds of CPU for a run with one trivial question, on three one-core nodes with TLS ([`turns.py`](trials/column-logs/turns.py)). A turn has six runs, and a first turn is left out. The build was 76d8d046, before the last row of changes above.
-It also has the uploads that [their jobs validate](README.md), and [fewer passes](upload-passes.md), so the JSON's gain is mostly theirs.
+It also has the uploads that [their jobs validate](early-answers.md), and [fewer passes](upload-passes.md), so the JSON's gain is mostly theirs.
 
 | | 3.1 | JSON under zstd | columns |
 | --- | --- | --- | --- |
@@ -100,10 +100,14 @@ Hashing texts by the word, two arrays for most entries and reused buffers took t
 
 ## The draft's questions
 
-**1. When are two logs the same?** A column log is hashed as its own bytes, and the converter gives the same bytes for any number of threads. If an upload's digest differs from the stored run's, and either has column logs,
-the node spells both as a column log's events are spelled, and compares up to the first difference. A source's hash in the header would have been a claim that any uploader can make.
-What is left: a batch knows an expired run, and a link to a run under another name, by its digest alone. If one arrives as JSON and the other converted, the first is a rejection where that was already so for other logs, and **the second counts twice**.
-That takes one folder, sent to one batch by two paths, once by `submit` and once by another client or by 3.1.
+**1. When are two logs the same?** A column log is hashed as its own bytes, and the converter gives the same bytes for any number of threads. Under one name, if either run has column logs,
+the node spells both as a column log's events are spelled, and compares up to the first difference.
+
+That was the whole of the first design, and it was wrong. A batch knows a run under another name by its digest, so a converted folder and its unconverted tar counted as two, and a short batch passed.
+The gap was known, and misjudged as needing two different clients. Comparing events can't close it, since the first run may have expired, or be still on its way.
+So a converted log now starts with its JSON's SHA-256, in a frame that zstd skips, and the run has the digest that its JSON has, also in catalogs of 3.1. The client pays for one hash of the text, which the timings above lack: about 0.4 s a run.
+
+That digest is the sender's word. It never makes two uploads under one name the same. A false one can make a batch count two runs as one, or let other logs, which are then checked, take the place of an expired run that had not been asked every suite.
 
 **2. A stored tar with a file named `x.cut`.** The run's row could say which endings were logs, but a restored run and `verify` have no row. A stored run's `.cut` files are logs if it has no JSON log, or if they all pass tests that
 every run passed that 4.0 accepted: the magic, the folder, one log for a process, and the manifest. So no accepted log can be left out, and only mixed runs are looked into.
@@ -122,7 +126,7 @@ One thread merges all columns of strings for that. Sorting the strings would hav
 
 ## Next
 
-1. Let the client tell the JSON's digest, for use with its origin only, which closes the gap in question 1.
+1. Keep a converted run's own digest beside the stated one, for taking an expired run's place.
 2. A job hashes a file that its node has just hashed as it arrived (25 to 80 ms).
 3. The converter parses at the reader's speed, and then spends as long again in the encoder, one call a value. Whole columns would be quicker.
 4. A cold `check` of columns has only the quick compiler, which makes no vector instructions. It was not tried with the other.

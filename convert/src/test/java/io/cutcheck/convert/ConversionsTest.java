@@ -101,6 +101,10 @@ class ConversionsTest {
 
     assertThat(sent.length).isLessThan(tarOf(json).length / 20);
     assertThat(tarOf(Conversions.forUpload(json, 3))).isEqualTo(sent);
+    assertThat(Traces.digest(RunSource.ofTar("run", sent), LIMITS))
+        .isEqualTo(Traces.digest(json, LIMITS));
+    assertThat(Traces.read(RunSource.ofTar("run", sent).withDigest(), LIMITS, 2).digest())
+        .contains(Traces.digest(json, LIMITS));
     RunSource back = Conversions.beforeUpload(RunSource.ofTar("run", sent), LIMITS).orElseThrow();
     assertThat(Traces.digest(back, LIMITS)).isEqualTo(Traces.digest(json, LIMITS));
   }

@@ -8,6 +8,7 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -126,6 +127,46 @@ class ColumnUploadTest {
     api.put("/v1/runs/columns-first", tarOf(second)).is(200);
     api.put("/v1/runs/columns-first", other).is(409);
     assertThat(api.get("/v1/runs/json-first/logs?stored=true").bytes()).isEqualTo(tarOf(first));
+  }
+
+  @Test
+  void aFolderAndItsTarCountOnceInABatch() throws Exception {
+    Path run = run("forms/seed-1");
+    Path tar = Files.write(folder.resolve("forms/seed-1.tar"), tarOf(run));
+
+    submit(run, "forms");
+
+    assertThat(reportOf(submit(tar, "forms")).path("run").asText()).isEqualTo("seed-1");
+    assertThat(api.get("/v1/runs?batch=forms").json().path("runs")).hasSize(1);
+  }
+
+  @Test
+  void otherLogsThatStateTheSameSourceAreStillOtherLogs() throws Exception {
+    Path run = run("stated");
+    submit(run, "stated");
+    submit(run("stating", "{\"label\":\"late\"}"), "stated");
+    byte[] honest = api.get("/v1/runs/stated/logs?stored=true").bytes();
+    byte[] forged = api.get("/v1/runs/stating/logs?stored=true").bytes();
+    int frame = new String(honest, StandardCharsets.ISO_8859_1).indexOf("b.cut.zst") + 512;
+    System.arraycopy(honest, frame, forged, frame, 40);
+
+    assertThat(Traces.digest(RunSource.ofTar("run", forged), Limits.DEFAULT))
+        .isEqualTo(Traces.digest(RunSource.of(run), Limits.DEFAULT));
+    api.put("/v1/runs/stated", forged).is(409);
+  }
+
+  @Test
+  void theCheckerConfirmsAReportByTheStoredTar() throws Exception {
+    submit(run("audited"), "audited");
+    Path tar =
+        Files.write(
+            folder.resolve("audited.tar"), api.get("/v1/runs/audited/logs?stored=true").bytes());
+    Path report =
+        Files.write(
+            folder.resolve("audited.json"),
+            api.get("/v1/runs/audited/checks/s?proofs=true&wait=60").is(200).bytes());
+
+    assertThat(Ran.cutcheck("verify", tar, report).exit()).isZero();
   }
 
   @Test

@@ -30,6 +30,9 @@ final class LogInput implements Closeable {
   /** Null unless the present log is being hashed. */
   private MessageDigest digest;
 
+  /** In its place, if the log has a {@link SourceHash}. */
+  private byte[] sourceHash;
+
   private boolean atEnd;
 
   LogInput(Runnable progressHook, Limits limits) {
@@ -53,7 +56,8 @@ final class LogInput implements Closeable {
   /** As {@link #start}, and hashes the text as it is read. */
   void startHashing(RunFiles.Log log) throws IOException {
     start(log);
-    digest = LogDigest.sha256();
+    sourceHash = SourceHash.of(log);
+    digest = sourceHash == null ? LogDigest.sha256() : null;
   }
 
   /** The SHA-256 of the log's text, once it has been read to its end. */
@@ -61,7 +65,7 @@ final class LogInput implements Closeable {
     if (!atEnd) {
       throw new IllegalStateException("only a part of the log has been hashed");
     }
-    return digest.digest();
+    return sourceHash == null ? digest.digest() : sourceHash.clone();
   }
 
   /** Reads as many bytes as asked for, or fewer at the end of the log. */

@@ -58,9 +58,13 @@ final class RunReader {
     return read(Math.min(threads, groups), groups);
   }
 
-  /** Stops before the links. */
-  void parse(int threads) throws RejectedRun {
-    parseSoundly(groupsFor(threads), new ParallelTasks(threads));
+  /** Stops before the links. Returns each log's hash, if the source asks for a digest. */
+  List<byte[]> parse(int threads) throws RejectedRun {
+    return hashesOf(parseSoundly(groupsFor(threads), new ParallelTasks(threads)));
+  }
+
+  private static List<byte[]> hashesOf(List<LogGroup> groups) {
+    return groups.stream().flatMap(group -> group.hashes.stream()).toList();
   }
 
   private int groupsFor(int threads) {
@@ -99,8 +103,8 @@ final class RunReader {
     if (!files.wantsDigest) {
       return Optional.empty();
     }
-    List<byte[]> hashes = groups.stream().flatMap(group -> group.hashes.stream()).toList();
-    return Optional.of(LogDigest.combine(logs, hashes, skew));
+
+    return Optional.of(LogDigest.combine(logs, hashesOf(groups), skew));
   }
 
   private List<LogGroup> parse(int groupCount, ParallelTasks tasks) {

@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import com.github.luben.zstd.Zstd;
 import io.cutcheck.trace.Archive.Entry;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +41,15 @@ public final class ToColumns {
   }
 
   /**
-   * A form of the run that is compressed, and gets the very same report, with its own files and
-   * lines. Empty unless all its logs are plain JSON, and that form exists and makes a smaller tar.
+   * A form of the run that is compressed, and has its digest and gets the very same report, with
+   * its own files and lines. Empty unless all its logs are plain JSON, and that form exists and
+   * makes a smaller tar.
    */
   public static Optional<RunSource> forUpload(
       RunSource run, Limits limits, int threads, Supplier<ColumnEncoder> encoders)
       throws IOException {
     var conversion = new ToColumns(encoders, true);
-    try (var files = RunFiles.open(run, limits)) {
+    try (var files = RunFiles.open(run.withDigest(), limits)) {
       if (!files.logs().stream().allMatch(log -> log.file().endsWith(LogName.JSON))) {
         return Optional.empty();
       }
@@ -65,9 +67,21 @@ public final class ToColumns {
   private void transcribe(RunFiles files, Limits limits, int threads)
       throws IOException, RejectedRun {
     try {
-      new RunReader(
-              files, limits, part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
-          .parse(threads);
+      List<byte[]> hashes =
+          new RunReader(
+                  files,
+                  limits,
+                  part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
+              .parse(threads);
+      List<RunFiles.Log> logs = files.logs();
+      for (int i = 0; isForUpload && i < logs.size(); i++) {
+        String path = logs.get(i).entry().path();
+        Entry log = converted.get(path);
+        try (InputStream in = log.content().open()) {
+          converted.put(
+              path, Entry.of(log.path(), SourceHash.before(in.readAllBytes(), hashes.get(i))));
+        }
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -51,6 +51,19 @@ public final class Traces {
     }
   }
 
+  /** Whether the {@link #digest} is partly that of JSON which the sender says it has converted. */
+  public static boolean hasStatedDigest(RunSource source, Limits limits)
+      throws RejectedRun, IOException {
+    try (var files = RunFiles.open(source, limits)) {
+      for (RunFiles.Log log : files.logs()) {
+        if (SourceHash.of(log) != null) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   /**
    * All but the logs that bears on a report: the manifest's counts, and the files that are ignored.
    * Two runs that agree in this and in their {@link #digest} are both sound or both rejected.

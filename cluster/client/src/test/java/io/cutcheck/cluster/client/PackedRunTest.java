@@ -32,6 +32,7 @@ class PackedRunTest {
       assertThat(
               Conversions.haveSameEvents(RunSource.of(sent), RunSource.of(folder), Limits.DEFAULT))
           .isTrue();
+      assertThat(digest(sent)).isEqualTo(digest(folder));
     }
     assertThat(sent).doesNotExist();
   }

@@ -39,6 +39,16 @@ public record LogComparer(Scheduler scheduler, TraceLoader loader, LargerNodes n
         _ -> loader.read(run, old -> Traces.digest(old, TraceLoader.ADMITTED)));
   }
 
+  /** A digest that a sender has only stated proves nothing. */
+  boolean hasLogsOf(RunSource logs, String digest, RunRow stored)
+      throws RejectedRun, IOException, InterruptedException {
+    TraceLoader.LogsReader<Boolean> isStated =
+        source -> Traces.hasStatedDigest(source, TraceLoader.ADMITTED);
+    return digest.equals(digestOf(stored))
+            && !stream(0, logs, source -> isStated.read(source) || loader.read(stored, isStated))
+        || hasEventsOf(logs, stored);
+  }
+
   /** For column logs, whose digest tells nothing of the same events in another encoding. */
   boolean hasEventsOf(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {

@@ -113,8 +113,7 @@ public record UploadPipeline(
     private Optional<UploadReceipt> repeatInAnotherTar()
         throws RejectedRun, IOException, InterruptedException {
       digest = digest == null ? read(logs -> parts.comparer.digest(logs, tar.bytes())) : digest;
-      if (!digest.equals(parts.comparer.digestOf(found))
-          && !read(logs -> parts.comparer.hasEventsOf(logs, found))) {
+      if (!read(logs -> parts.comparer.hasLogsOf(logs, digest, found))) {
         return Optional.of(UploadReceipt.CONFLICT);
       }
       return repeat(read(logs -> parts.comparer.validateRepeat(logs.asRepeated(), found)));
