@@ -39,7 +39,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [solver](solver.md) | windows and a MaxSAT solver for what the search leaves open; a checker that calls the solver and trusts none of it; intervals and `tolerance` |
 | | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
 | | [counters](counters.md) | a flow network with a node for each change of the sum |
-| | [definitely](definitely.md) | conjunctions with no clocks, and a schedule in linear time |
+| | [definitely](definitely.md) | conjunctions with no clocks, a schedule in linear time, and gates for the solver |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
 | | [engine-passes](engine-passes.md) | 20 million events; sweeps by rank, trails of receipts, and what did not make the engine faster |
 | | [deciding-less](deciding-less.md) | flows with no network, laws that are never kept, lowest labels first, and clocks only on demand |

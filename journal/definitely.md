@@ -24,3 +24,25 @@ each next beginning is not enough: it can pull a later stretch of the relay to i
 that with a shortest path in the graph of all intervals. It is enough to jump to the stretch after the last one that has
 finished: whatever can begin before that one ends can also begin before the present one ends. That is one pass, and brute
 force replays every schedule in the tests.
+
+## Gates for the solver
+
+**Problem.** A count that no flow can bound, such as that of different keys, stayed `incomplete` at nearly every threshold that the run meets. The rule `gate` found the right places, and then could not refute the negation in them.
+
+Every schedule passes the cuts that have one tick's event and nothing that needs it. `GateSolver` samples those gates, three times as densely in each round, and ranks them by how far their least and greatest cuts are from false.
+The [solver](solver.md) gets the best twelve of a round. The checker confirms that no schedule misses the gate, and then encodes it by itself, as it does a window. Ranking every tick, as the prototype did, was not built: it costs a restriction for each of them before the first try.
+
+One full-size run of `bench/systems/block_store.py`, each threshold once, on a busy machine:
+
+| `definitely … >= K` | held, before | held, now | open | avoidable |
+| --- | --- | --- | --- | --- |
+| tenants that write (the peak is 19) | not even 2 | 2, 4 and 6, in 1 to 2 s | 7 to 12 | 14 |
+| disks that clients talk to (102) | not even 3 | 3, 5, 6 and 7, in 4 to 7 s | 8 to 12 | 14 |
+| disks that serve a client who talks to them | 1 | 1 | 2 | 4 |
+
+The price is paid by thresholds that stay open: 2 billion steps more, which made 11 to 28 s of 1 to 6. Even a plain count has such a band (here 10, with 8 held and 12 avoidable), since the problem is NP-hard.
+
+`SolvedGatesTest` forces gates on for small runs. On 150 seeds they showed 27,125 of 31,285 unavoidable predicates, and no avoidable one. All were confirmed, and 1,975 claims with the gate of a lower threshold were refused.
+It failed for both of two bugs that were planted by hand: a gate that leaves out one process's events, and a checker that solves the predicate in place of its negation.
+
+Next: the rule `gate` spends 800 million steps in vain before this begins. And a greedy schedule is all that such counts get on the avoidable side; the flows of `valley` could lead one by a linear count above them.

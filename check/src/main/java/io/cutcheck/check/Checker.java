@@ -391,7 +391,12 @@ public final class Checker {
       List<String> warnings,
       Budget budget,
       CheckOptions options) {
-    boolean isByWindows = decision.derivation().orElse(null) instanceof Derivation.SolvedWindows;
+    boolean isByWindows =
+        decision
+            .derivation()
+            .map(it -> it instanceof Derivation.Bottleneck gate ? gate.inside() : it)
+            .filter(Derivation.SolvedWindows.class::isInstance)
+            .isPresent();
     Meter meter =
         certifier.meter(
             isByWindows ? budget.withSetAside() : budget.remaining(), options.safePoint());

@@ -42,7 +42,7 @@ final class WindowClaims {
   private static final long STEPS = 200_000_000;
 
   /** Counts and sums that take cliques, cores, weights and each kind of gate. */
-  private static final List<String> PEAKS =
+  static final List<String> PEAKS =
       List.of(
           "count(seq(p) % 3 == 1 for p in procs)",
           "count(seq(p) % 4 > seq(q) % 3 for p, q in pairs(procs))",
@@ -134,18 +134,23 @@ final class WindowClaims {
   }
 
   private Enclosure enclose(Trace plain, Query query, ClockSkew skew, long steps) {
+    return solver(plain, skew, steps < STEPS, random)
+        .enclose(query, Tolerance.NONE, Meter.unlimited(), Meter.of(steps, SafePoint.ON_INTERRUPT))
+        .orElseThrow();
+  }
+
+  /** With random sizes. */
+  static WindowSolver solver(Trace plain, ClockSkew skew, boolean isHurried, Random random) {
     boolean hasTicks = skew.isBounded() && plain.timestamps().any();
     Trace trace = hasTicks ? plain.withSkew(skew.bound().orElseThrow()) : plain;
     EventOrder order = hasTicks ? EventOrder.of(plain).withTicks(trace) : EventOrder.of(plain);
     var sizes =
         new WindowSizes(
             random.nextBoolean() ? 1 : WindowSizes.USUAL.fewEvents(),
-            steps == STEPS ? WindowSizes.USUAL.firstEffort() : 100,
+            isHurried ? 100 : WindowSizes.USUAL.firstEffort(),
             random.nextBoolean() ? random.nextInt(12) : Integer.MAX_VALUE,
             random.nextInt(3) * 5);
-    return new WindowSolver(order, new Binder(trace), sizes, Workers.inline())
-        .enclose(query, Tolerance.NONE, Meter.unlimited(), Meter.of(steps, SafePoint.ON_INTERRUPT))
-        .orElseThrow();
+    return new WindowSolver(order, new Binder(trace), sizes, Workers.inline());
   }
 
   /** Any events, in any order, must do. */

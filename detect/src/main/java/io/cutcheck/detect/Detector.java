@@ -105,9 +105,12 @@ public final class Detector {
         }
       }
       Plan plan = planner.plan(query, budget.planning());
-      return query.modality() == Modality.POSSIBLY && suitsWindows(plan, budget)
+      if (!suitsWindows(plan, budget)) {
+        return decisionOf(plan, query, budget, workers);
+      }
+      return query.modality() == Modality.POSSIBLY
           ? byWindowsAndSearch(query, plan, budget, workers)
-          : decisionOf(plan, query, budget, workers);
+          : byGatesAndSearch(query, plan, budget, workers);
     }
     try (var parts = new PartSearch(workers)) {
       return GraphSolver.decide(query, contextOf(budget, parts));
@@ -224,6 +227,30 @@ public final class Detector {
     return either(searchPossibly(open, true, budget, workers), windows);
   }
 
+  private Decision byGatesAndSearch(Query query, Plan plan, Budget budget, Workers workers) {
+    if (!(plan.conclusion() instanceof Conclusion.Open open) || isWide(open)) {
+      return byGates(query, budget).orElseGet(() -> decisionOf(plan, query, budget, workers));
+    }
+    budget.setAsideForWindows();
+    Decision searched = decisionOf(plan, query, budget, workers);
+    return searched instanceof Decision.Incomplete
+        ? byGates(query, budget).orElse(searched)
+        : searched;
+  }
+
+  private Optional<Decision> byGates(Query query, Budget budget) {
+    Meter solving =
+        budget.planning().forOtherThread(budget.forWindows() / EngineLimits.SHARE_FOR_GATES);
+    Optional<Decision.Held> held =
+        windowSolver(Workers.inline()).findGate(query, budget.forWritingOut(), solving);
+    budget.chargeWindows(solving.used(), held.isPresent());
+    return held.map(it -> it);
+  }
+
+  private WindowSolver windowSolver(Workers workers) {
+    return new WindowSolver(order, new Binder(trace, indexes), WindowSizes.USUAL, workers);
+  }
+
   /** If both leave it open, the first says how far it got, unless it could not even begin. */
   private static Decision either(Decision first, Supplier<Decision> second) {
     if (!(first instanceof Decision.Incomplete one)) {
@@ -257,8 +284,7 @@ public final class Detector {
     }
     Meter solving = budget.planning().forOtherThread(budget.forWindows());
     Optional<Enclosure> found =
-        new WindowSolver(order, new Binder(trace, indexes), WindowSizes.USUAL, workers)
-            .enclose(query, tolerance, budget.forWritingOut(), solving);
+        windowSolver(workers).enclose(query, tolerance, budget.forWritingOut(), solving);
     budget.chargeWindows(
         solving.used(), query.modality().isPeak() || found.filter(Enclosure::isExact).isPresent());
     return found;

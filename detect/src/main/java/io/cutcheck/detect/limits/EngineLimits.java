@@ -31,6 +31,9 @@ public final class EngineLimits {
   /** The engine's share of the steps for windows. Their check has the rest. */
   public static final int WINDOW_PERCENT = 40;
 
+  /** Gates get one in so many of those. More would only close in on a threshold that is tight. */
+  public static final int SHARE_FOR_GATES = 8;
+
   /** The search can cover a formula on so many processes, and so goes before the windows. */
   public static final int PROCESSES_FOR_SEARCH_FIRST = 20;
 

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.window;
 
+import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Enclosure;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.FormulaFactory;
@@ -78,6 +79,16 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
             sign * ledger.best.value(),
             limits(ledger, written, sign),
             search.progress().share()));
+  }
+
+  /** For a {@code definitely}. Empty unless a {@linkplain GateSolver gate} shows that it holds. */
+  public Optional<Decision.Held> findGate(Query query, Meter preparing, Meter solving) {
+    Expr negation = NormalForm.of(new Expr.Not(query.predicate(), query.predicate().span()));
+    var windows = new TickWindows(order, sizes);
+    var written =
+        new WrittenStretches(
+            windows, (box, meter) -> writtenOut(negation, false, box, meter), preparing);
+    return new GateSolver(windows, written, solving).prove();
   }
 
   /** The solver's, and then that of bounds alone, which is quicker to confirm. */

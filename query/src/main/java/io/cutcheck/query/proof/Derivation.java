@@ -88,7 +88,7 @@ public sealed interface Derivation {
 
   /**
    * Splitting at these events leaves windows that bounds or a solver refute. It is the only step of
-   * its derivation.
+   * its derivation, or all that is inside a {@link Bottleneck}.
    *
    * @param widest the most open events of a window that the engine gave to the solver
    * @param piece the most open events on which it wrote the predicate out at once

@@ -37,12 +37,7 @@ public final class GroundChecker {
   /** A consistent cut at which the predicate is true, or nothing if there is none. */
   public Optional<int[]> trueCut(Expr predicate, Derivation derivation, Meter meter) {
     if (derivation instanceof Derivation.SolvedWindows step) {
-      return Tiling.trueCut(
-              cuts -> Grounding.within(predicate, cuts, columns, meter),
-              windowCache.whole(),
-              step,
-              meter)
-          .map(this::withoutTicks);
+      return solve(predicate, windowCache.whole(), step, meter).map(this::withoutTicks);
     }
     return refutations(new LinearForms(order.run(), meter), derivation, meter)
         .counterexample(ground(predicate, derivation, meter), windowCache.whole(), derivation)
@@ -51,6 +46,12 @@ public final class GroundChecker {
 
   /** Whether every schedule passes a cut at which the predicate is true. */
   public boolean isUnavoidable(Expr predicate, Derivation derivation, Meter meter) {
+    if (derivation instanceof Derivation.Bottleneck gate
+        && gate.inside() instanceof Derivation.SolvedWindows step
+        && solve(new Expr.Not(predicate, predicate.span()), inside(gate, meter), step, meter)
+            .isEmpty()) {
+      return true;
+    }
     GroundTerm term = ground(predicate, derivation, meter);
     LinearForms forms = new LinearForms(order.run(), meter);
     var refutations = refutations(forms, derivation, meter);
@@ -77,6 +78,11 @@ public final class GroundChecker {
   public Optional<int[]> trueCutOn(Expr predicate, Schedule schedule, Meter meter) {
     GroundTerm term = ground(predicate, Derivation.BOUNDS, meter);
     return ScheduleCheck.firstTrueCut(term, windowCache.whole(), schedule, meter);
+  }
+
+  private Optional<int[]> solve(
+      Expr predicate, CutInterval cuts, Derivation.SolvedWindows step, Meter meter) {
+    return Tiling.trueCut(it -> Grounding.within(predicate, it, columns, meter), cuts, step, meter);
   }
 
   /** The step {@code induction} is made here, while the compared sums are still whole. */

@@ -6,7 +6,6 @@ import io.cutcheck.detect.formula.Formula;
 import io.cutcheck.detect.formula.StepFunction;
 import io.cutcheck.detect.interval.IntervalOverlap;
 import io.cutcheck.detect.interval.Passage;
-import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.detect.plan.PlanningContext;
@@ -66,20 +65,22 @@ final class BottleneckCandidates {
   /** The moments just before and just after each event that could not be taken at a dead end. */
   List<Passage> atDeadEnd(int[] cut) {
     return nextEvents(cut).stream()
-        .flatMap(event -> Stream.of(justAfter(event), justBefore(event)))
+        .flatMap(
+            event -> Stream.of(Passage.justAfter(order, event), Passage.justBefore(order, event)))
         .toList();
   }
 
   /** The moments just after these events. */
   List<Passage> after(List<Integer> turns) {
-    return turns.stream().map(this::justAfter).toList();
+    return turns.stream().map(event -> Passage.justAfter(order, event)).toList();
   }
 
   /** The cuts that are one event further on. */
   List<int[]> beyond(int[] cut) {
     List<int[]> cuts = new ArrayList<>();
     for (int event : nextEvents(cut)) {
-      if (justBefore(event).after().stream().allMatch(needed -> events.isIn(needed, cut))) {
+      if (Passage.justBefore(order, event).after().stream()
+          .allMatch(needed -> events.isIn(needed, cut))) {
         cuts.add(cut.clone());
         cuts.getLast()[events.processOf(event)]++;
       }
@@ -96,23 +97,5 @@ final class BottleneckCandidates {
         .sorted(Comparator.comparingInt(event -> ranks[event]))
         .limit(MOST_PROCESSES_AT_A_DEAD_END)
         .toList();
-  }
-
-  private Passage justAfter(int event) {
-    boolean last = event + 1 == events.first(events.processOf(event) + 1);
-    return new Passage(
-        List.of(event), neighbours(order.neededBy(), event, last ? List.of() : List.of(event + 1)));
-  }
-
-  private Passage justBefore(int event) {
-    boolean first = events.numberOf(event) == 1;
-    return new Passage(
-        neighbours(order.needs(), event, first ? List.of() : List.of(event - 1)), List.of(event));
-  }
-
-  private static List<Integer> neighbours(Edges edges, int event, List<Integer> inItsProcess) {
-    Stream<Integer> linked =
-        IntStream.range(edges.first(event), edges.first(event + 1)).mapToObj(edges::target);
-    return Stream.concat(inItsProcess.stream(), linked).distinct().sorted().toList();
   }
 }

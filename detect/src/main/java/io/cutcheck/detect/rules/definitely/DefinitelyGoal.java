@@ -10,7 +10,6 @@ import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.detect.plan.PlanningContext;
 import io.cutcheck.detect.search.ScheduleTrials;
 import io.cutcheck.query.proof.Derivation;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -132,10 +131,8 @@ public final class DefinitelyGoal implements Goal {
 
   /** The conclusion if the formula is true throughout this passage, as {@code inside} shows. */
   Conclusion trueThroughout(Passage passage, Derivation inside) {
-    int[] after = new IntArrayList(passage.after()).toIntArray();
-    int[] before = new IntArrayList(passage.before()).toIntArray();
-    return new Conclusion.Unavoidable(
-        order.leastCutWith(after), new Derivation.Bottleneck(after, before, inside));
+    Derivation.Bottleneck proof = passage.proof(inside);
+    return new Conclusion.Unavoidable(order.leastCutWith(proof.after()), proof);
   }
 
   @Override
