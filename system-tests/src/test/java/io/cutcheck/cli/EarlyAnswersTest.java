@@ -159,6 +159,34 @@ class EarlyAnswersTest {
     assertThat(sent.out() + sent.err()).contains("unmatched_receive");
   }
 
+  /** A folder of JSON is sent as columns, and a tar as it is. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunCountsOnceThoughItComesInTwoEncodings(boolean tarFirst) throws Exception {
+    String name = "forms-" + tarFirst;
+    Path run = Files.createDirectories(folder.resolve(name));
+    Files.writeString(run.resolve("a.jsonl"), VALID);
+    List<Path> forms = List.of(run, Files.write(folder.resolve(name + ".tar"), tar(VALID)));
+    for (Path form : tarFirst ? forms.reversed() : forms) {
+      Ran sent =
+          Ran.cutcheck(
+              "submit",
+              form,
+              "--suite",
+              suite,
+              "--server",
+              cluster.servers(),
+              "--batch",
+              name,
+              "--runs",
+              2,
+              "--wait");
+      assertThat(sent.exit()).as(sent.err()).isZero();
+    }
+    assertThat(api.get("/v1/batches/" + name).json().get("runs")).hasSize(1);
+    assertThat(gate(name)).isEqualTo(3);
+  }
+
   private static int gate(String batch) throws IOException {
     return Ran.cutcheck("digest", batch, "--fail-on-new", "--server", cluster.servers()).exit();
   }

@@ -110,8 +110,12 @@ record UploadCall(
 
   ArrivedUpload arrived(Call sent, UploadTargets.Place usual, ReceivedUpload tar)
       throws IOException, InterruptedException {
-    String digest = usual.hasNeighbours() ? intake.digestOf(usual.name(), tar).orElse(null) : null;
+    String digest =
+        usual.hasNeighbours()
+            ? intake.digestOf(usual.name(), batch, sent.origin(), tar).orElse(null)
+            : null;
     if (digest != null
+        && qualify
         && lookup.catalog().read(new SameRun(batch, sent.origin(), digest)).orElse(null)
             instanceof RunRow same) {
       return arrived(

@@ -57,7 +57,7 @@ public record NodeServices(
         new UploadPipeline(
             new UploadInspector(nodes),
             new UploadCompressor(store.scratch(), scheduler),
-            new LogComparer(scheduler, jobs.loader(), nodes),
+            new LogComparer(catalog, scheduler, jobs.loader(), nodes),
             new UploadRecorder(catalog, store, nodes.own(), tasks),
             new ValidationWaits(catalog, clock));
     var onDemand = new OnDemandWork(scheduler, jobs.loader(), jobs.options(), clock);

@@ -1,7 +1,10 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.lookup.OtherForms;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
@@ -15,7 +18,8 @@ import java.io.IOException;
 import java.util.List;
 
 /** Tells whether an upload has the logs of a stored run, in another tar or under another name. */
-public record LogComparer(Scheduler scheduler, TraceLoader loader, LargerNodes nodes) {
+public record LogComparer(
+    Catalog catalog, Scheduler scheduler, TraceLoader loader, LargerNodes nodes) {
   private record Result<T>(T value, RejectedRun rejected) {}
 
   /**
@@ -111,5 +115,23 @@ public record LogComparer(Scheduler scheduler, TraceLoader loader, LargerNodes n
       throw result.rejected();
     }
     return result.value();
+  }
+
+  /**
+   * The digest by which a batch is to know these logs, which have that one. If it has their events
+   * from the same place in another encoding, it is that run's, so that they count once.
+   *
+   * @param batch or null, and so with the origin
+   */
+  String asKnownTo(String batch, UploadOrigin origin, RunSource logs, String digest)
+      throws RejectedRun, IOException, InterruptedException {
+    if (batch != null && origin != null) {
+      for (OtherForms.Form form : catalog.read(new OtherForms(batch, origin, digest))) {
+        if (hasEventsOf(logs, form.run())) {
+          return form.digest();
+        }
+      }
+    }
+    return digest;
   }
 }

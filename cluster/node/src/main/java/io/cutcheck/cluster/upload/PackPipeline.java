@@ -80,7 +80,7 @@ public record PackPipeline(UploadInspector inspector, UploadRecorder recorder) {
         return Optional.empty();
       }
       String digest =
-          UploadPipeline.needsDigest(request, found)
+          upload.digest() == null && UploadPipeline.needsDigest(request, found)
               ? Traces.digest(logs, limitsFor(tar))
               : upload.digest();
       return Optional.of(

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.scheduling.StageTimes.Stage;
@@ -11,6 +12,7 @@ import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.ReceivedUpload;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -104,13 +106,19 @@ public final class UploadIntake {
         .anyMatch(it -> it != null && Collections.frequency(batches, it) >= BURST);
   }
 
-  /** Empty if the logs are faulty. */
-  public Optional<String> digestOf(String run, ReceivedUpload tar)
+  /** That by which the batch is to know the logs. Empty if they are faulty. */
+  public Optional<String> digestOf(
+      String run, String batch, UploadOrigin origin, ReceivedUpload tar)
       throws IOException, InterruptedException {
     try {
       return Optional.of(
           tar.<String, RejectedRun, InterruptedException>read(
-              file -> alone.comparer().digest(TraceLoader.logs(run, file), tar.bytes())));
+              file -> {
+                RunSource logs = TraceLoader.logs(run, file);
+                return alone
+                    .comparer()
+                    .asKnownTo(batch, origin, logs, alone.comparer().digest(logs, tar.bytes()));
+              }));
     } catch (RejectedRun _) {
       return Optional.empty();
     }

@@ -159,15 +159,20 @@ public record UploadPipeline(
     /** False if the logs are faulty. Only their job tells all that is wrong with them. */
     private boolean learnDigest() throws RejectedRun, IOException, InterruptedException {
       if (digest == null && found != null && found.isValidated()) {
-        digest = read(logs -> parts.comparer.digestOfStored(logs, tar.bytes()));
+        digest = read(logs -> asKnown(logs, parts.comparer.digestOfStored(logs, tar.bytes())));
       } else if (digest == null) {
         try {
-          digest = read(logs -> parts.comparer.digest(logs, tar.bytes()));
+          digest = read(logs -> asKnown(logs, parts.comparer.digest(logs, tar.bytes())));
         } catch (RejectedRun _) {
           mustBeValidated = true;
         }
       }
       return digest != null;
+    }
+
+    private String asKnown(RunSource logs, String own)
+        throws RejectedRun, IOException, InterruptedException {
+      return parts.comparer.asKnownTo(request.batch(), request.call().origin(), logs, own);
     }
 
     private Entry entry(UploadRequest asked, Outline outline, List<String> warnings) {

@@ -29,6 +29,9 @@ public final class MemberTable {
    */
   private static final Table<String> BY_PLACE = new Table<>("member-place", String.class);
 
+  /** A harness that reuses its folder sends a whole batch from one place. */
+  private static final int MOST_FROM_A_PLACE = 256;
+
   private static final int MOST_WARNINGS = 3;
   private static final int MOST_ORIGINS = 100;
 
@@ -177,6 +180,15 @@ public final class MemberTable {
         // A leader of 3.0 may have given the name to other logs.
         .filter(member -> digest.equals(member.sent().digest()))
         .findFirst();
+  }
+
+  /** Some of the members that have come from that place by another path, whatever their logs. */
+  public static Stream<MemberRow> neighbours(Rows rows, long batchId, UploadOrigin origin) {
+    return BY_PLACE
+        .scan(rows, batchId, origin.place())
+        .limit(MOST_FROM_A_PLACE)
+        .filter(it -> origin.path().isEmpty() || !origin.path().equals(it.text(3)))
+        .flatMap(it -> MEMBERS.get(rows, batchId, it.value()).stream());
   }
 
   private static Stream<Key> placeKeys(long batchId, MemberRow member) {

@@ -88,8 +88,10 @@ public record UploadTargets(
             && !KeptRuns.KEPT.has(rows, batch, name)) {
       return asked;
     }
+    boolean hasNeighbours =
+        row.filter(it -> MemberTable.hasAnyFrom(rows, it.id(), origins.get(name))).isPresent();
     if (!qualify) {
-      return asked;
+      return new Place(name, asked.run, null, null, hasNeighbours);
     }
     if (row.flatMap(it -> OtherNames.longer(rows, MemberTable.MEMBERS, it, name).findFirst())
             .orElse(null)
@@ -97,8 +99,6 @@ public record UploadTargets(
       return Place.of(rows, qualified);
     }
     var byTar = new HashMap<String, Place>();
-    boolean hasNeighbours =
-        row.filter(it -> MemberTable.hasAnyFrom(rows, it.id(), origins.get(name))).isPresent();
     String free = asked.run == null ? null : freeName(rows, name, byTar);
     // A fixed seed gives the same logs every night, and each night's upload keeps them from
     // expiring.
