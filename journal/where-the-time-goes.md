@@ -65,3 +65,14 @@ What else it showed:
 - At the founding the first leader stepped down as too slow, under the calls of 475 blank nodes. `cluster init` took 23 s, and then said that the cluster had existed already.
 
 So, in order: the questions and the reading (7.0 s, against a limit of 1.7); the bytes (4.0 s, against 1.15); a cold process. Coordination is not what limits this size.
+
+## The queue's first try: `1a6c384aa`, column logs, 90 nodes, 5 keepers and 380 workers
+
+**It collapsed: 1,003 runs in 290 s,** where the old design had done 35 a second. The night was not begun. Three nodes and twelve workers had run well just before, and so had every test on one machine.
+
+- **The catalog's leader was 100% busy from the moment that the workers had joined,** before any run. In 370 s it answered 77,000 calls of the queue, and 53,000 others. Each other keeper had 50,000 and 69,000.
+  A call costs such a machine about 2.2 ms, of which 1.3 are in the process. The design had counted on relays to gather calls, but a node with four workers has nothing to gather, and it sent each call on at once.
+- **Commands then took 3.3 s, and most timed out.** On one node 219 of 257 reports and 83 of 90 uploads got 503.
+- **Each 503 threw its work away.** The client sent the run again, and the node made three copies again: 3 GB a node in 100 s, for a handful of runs. That kept the leader busy in turn.
+
+The rehearsal had found another waste. Nodes received 139 MB a run where three copies are 71, since a worker that asked the third replica too early made it fetch the run a second time.
