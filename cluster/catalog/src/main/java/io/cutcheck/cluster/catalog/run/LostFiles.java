@@ -45,7 +45,7 @@ public final class LostFiles {
 
   private static void loseReport(Transaction tx, RunRow run, String name) {
     CheckRow check = CheckTable.CHECKS.get(tx, run.id(), name).orElseThrow().withoutReport();
-    CheckTable.put(tx, run, run.isLost() ? check : retried(tx, run, check));
+    CheckTable.put(tx, run, run.isLost() ? check : retried(check));
   }
 
   /** The run has its logs again. */
@@ -53,12 +53,12 @@ public final class LostFiles {
     LostLogs.forget(tx, run);
     run.batches().forEach(batch -> Rejections.forgetLoss(tx, batch, run.name()));
     for (CheckRow check : CheckTable.of(tx, run.id()).toList()) {
-      CheckTable.put(tx, run, retried(tx, run, check));
+      CheckTable.put(tx, run, retried(check));
     }
     ValidationJob.ensure(tx, run);
   }
 
-  private static CheckRow retried(Transaction tx, RunRow run, CheckRow old) {
+  private static CheckRow retried(CheckRow old) {
     CheckRow check = old.with(old.results().retried());
     return check.needsJob() && !check.hasJob()
         ? check.with(JobClaim.of(JobOrigin.BACKGROUND))
