@@ -17,7 +17,7 @@ import java.util.TreeMap;
  *
  * @param derived in the suite's order
  * @param definition their text
- * @param counted one read of each such column, by the name of its map
+ * @param counted one expression for each such column, by the name of its map
  */
 public record Additions(
     List<DerivedVariable> derived, String definition, SortedMap<String, Expr> counted) {
@@ -41,8 +41,9 @@ public record Additions(
             List.copyOf(derived), definition, Collections.unmodifiableSortedMap(counted));
   }
 
-  /** If the expression reads a column, the name of the map of its values. */
-  public static Optional<String> mapOfValues(Expr read) {
+  /** If the expression reads a column, and then at most calculates with literals, the name of the map of its values. */
+public static Optional<String> mapOfValues(Expr read) {
+if (read instanceof Expr.Arithmetic(Expr.Operator operator, Expr left, Expr.IntegerLiteral right, _)) { return mapOfValues(left).map(name -> operator + " " + right.value() + " " + name); }
     return Optional.ofNullable(
             switch (read) {
               case Expr.VariableOf it -> "variable " + it.variable();

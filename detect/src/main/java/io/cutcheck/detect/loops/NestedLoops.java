@@ -167,9 +167,9 @@ final class NestedLoops {
   }
 
   private LongPredicate binding(Slot slot, long steps, BooleanSupplier body) {
-    Meter meter = compiler.meter;
+    
     return member -> {
-      meter.charge(steps);
+      compiler.charge(steps);
       slot.member = member;
       return body.getAsBoolean();
     };

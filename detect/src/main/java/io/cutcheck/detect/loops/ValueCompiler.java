@@ -31,7 +31,9 @@ import java.util.function.LongUnaryOperator;
  * run lacks reads as its type's zero, and arithmetic throws where it would pass 64 bits.
  */
 final class ValueCompiler {
-  /** Whether one state is before another. */
+  private static final long STEPS_A_CHARGE = 4096;
+
+/** Whether one state is before another. */
   interface Order {
     boolean isBefore(int process, int state, int laterProcess, int laterState);
   }
@@ -46,7 +48,7 @@ final class ValueCompiler {
   final Map<String, DerivedScalar> scalars = new HashMap<>();
 
   final Map<String, MapView> maps = new HashMap<>();
-  private final Order order;
+  private final Order order; private long uncharged;
 
   /**
    * @param strings the run's, with room for others
@@ -60,7 +62,10 @@ final class ValueCompiler {
     this.events = trace.events();
   }
 
-  boolean isText(Expr expr, Slot scope) {
+  /** The meter hears of small charges in batches. */
+void charge(long steps) { uncharged += steps; if (uncharged > STEPS_A_CHARGE) { long due = uncharged; uncharged = 0; meter.charge(due); } }
+
+boolean isText(Expr expr, Slot scope) {
     return typeOf(expr, scope) == ValueType.STRING;
   }
 

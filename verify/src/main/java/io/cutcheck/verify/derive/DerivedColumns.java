@@ -1,4 +1,6 @@
 package io.cutcheck.verify.derive;
+import java.util.Deque;
+import java.util.ArrayDeque;
 
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
@@ -180,7 +182,10 @@ public final class DerivedColumns {
     for (Map.Entry<String, Expr> entry : additions.counted().entrySet()) {
       LongSet values = new LongOpenHashSet(new long[] {0});
       Optional<ValueType> type = Optional.of(ValueType.STRING);
-      switch (entry.getValue()) {
+      Deque<Expr.Arithmetic> terms = new ArrayDeque<>();
+Expr read = entry.getValue();
+while (read instanceof Expr.Arithmetic term) { terms.push(term); read = term.left(); }
+switch (read) {
         case Expr.VariableOf it -> {
           type = run.variableType(it.variable());
           run.variable(it.variable())
@@ -214,8 +219,13 @@ public final class DerivedColumns {
       }
       if (type.filter(it -> it != ValueType.BOOLEAN).isPresent()) {
         AddedColumn column = added.add(entry.getKey(), ValueType.BOOLEAN, type.get());
-        values.forEach(value -> column.put(0, 0, value, 1));
-      }
-    }
-  }
+        LongSet yielded = values;
+for (Expr.Arithmetic term : type.get() == ValueType.INTEGER ? terms : List.<Expr.Arithmetic>of()) { yielded = LongOpenHashSet.toSet(yielded.longStream().map(value -> calculate(value, term))); }
+yielded.forEach(value -> column.put(0, 0, value, 1)); } } }
+
+/** What wraps can't be yielded by a query that fits the run. */
+private static long calculate(long left, Expr.Arithmetic term) {
+ long right = ((Expr.IntegerLiteral) term.right()).value();
+ return switch (term.operator()) { case ADD -> left + right; case SUBTRACT -> left - right; case MULTIPLY -> left * right; case DIVIDE -> Math.floorDiv(left, right); case REMAINDER -> Math.floorMod(left, right); };
+}
 }
