@@ -135,6 +135,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [stated-causes](stated-causes.md) | a question names its cause and what it follows from; what the default keys tell apart on etcd |
 | | [suite-causes](suite-causes.md) | the shipped suites' causes, and which planted bugs they tell apart |
 | | [suite-premises](suite-premises.md) | lock modes, refusals and unknown outcomes in the shipped suites, and what they cost |
+| | [derived-variables](derived-variables.md) | columns that both sides compute; statistics as counts and sums; holds, and how far they were shown to work |
 | | [default-and-timed](default-and-timed.md) | two forms that only the parser knows; a report that is enough for `verify` |
 | | [tipping-event](tipping-event.md) | shrink the witness, and lead with the event that it needs last |
 | | [failure-keys](failure-keys.md) | grouping by the rarest event on the way, which the tipping event replaced |

@@ -6,8 +6,10 @@ import http.client
 import json
 import os
 import re
+import shutil
 import socket
 import ssl
+import subprocess
 import tempfile
 import threading
 import time
@@ -18,6 +20,7 @@ import warnings
 import zlib
 from pathlib import Path
 
+from .checking import find_program
 from .receipts import Receipts
 
 from .packing import pack
@@ -28,6 +31,7 @@ _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _SHUNNED_SECONDS = 60
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
+_INCLUDES = re.compile(rb"(?m)^(\xef\xbb\xbf)?\s*[\"']?include[\"']?\s*=")
 _API_VERSION = "4"
 _RETRIED_STATUSES = (429, 502, 503, 504)
 
@@ -66,7 +70,10 @@ class Client:
         self._receipts = Receipts()
 
     def put_suite(self, name, toml):
-        """Stores a suite, given as text or as a Path. Fails if the name has other questions."""
+        """Stores a suite, given as text or as a Path. Fails if the name has other questions.
+
+        A file that includes others goes through `cutcheck bundle`, so that program must be installed.
+        """
         self._store_suite("PUT", toml, name)
 
     def edit_suite(self, name, toml):
@@ -77,17 +84,19 @@ class Client:
         """Stores a version that leaves the name's meaning alone, and returns that version's name."""
         return self._store_suite("POST", toml, name, "drafts")
 
-    def upload(self, run, logs, *, suite=None, batch=None, ignore=(), wait=True):
+    def upload(self, run, logs, *, suite=None, batch=None, ignore=(), wait=True, tags=None):
         """Stores a folder or tar of logs as a run. Returns once the cluster has it safely, and has validated it.
 
         wait: if false, it returns once the run is safe. A rejection is then raised by `report`, and fails the batch.
+        tags: a dict of strings, which win over those of the manifest.
         ignore: patterns of files in a folder that hold no logs, as --ignore takes them.
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
         globs = [ignore] if isinstance(ignore, str) else list(ignore)
         if globs and Path(logs).is_file():
             raise ValueError(f"{logs} is sent as it is: ignore is for a folder")
-        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(Path(logs)) if batch else None)
+        pairs = [f"{key}={value}" for key, value in (tags or {}).items()]
+        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(Path(logs)) if batch else None, tag=pairs)
         with tempfile.TemporaryDirectory() as scratch:
             archive = Path(logs)
             try:
@@ -143,6 +152,44 @@ class Client:
         """Returns, for each query, how many of the batch's runs have each status, and which."""
         return self._call("GET", _url("batches", batch, "checks", suite))
 
+    def declare_batch(self, batch: str, *, runs: "int | None" = None, line: "str | None" = None, base: "str | None" = None) -> None:
+        """Says how many runs the batch must have to pass, and its line or base. Call it before the uploads."""
+        self._call("PUT", _url("batches", batch), json.dumps({"runs": runs, "line": line, "base": base}).encode())
+
+    def gate(self, batch: str, suite: str, *, strict: bool = False, since: "str | None" = None) -> dict:
+        """Waits for the batch's verdicts, and judges it as `submit --fail-on-new` does.
+
+        In the answer, ["digest"]["gate"]["exit"] is that command's exit code, and ["markdown"] a report.
+        Once people have been told of it, pass it to `record_night`.
+        """
+        deadline = time.monotonic() + self._timeout
+        while self._call("GET", _url("batches", batch, "checks", suite, "results", wait=_WAIT_SECONDS))["running"]:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{batch} is still running after {self._timeout} s")
+        return self._call("PUT", _url("batches", batch, "checks", suite, "gate", strict="true" if strict else None, since=since))
+
+    def record_night(self, batch: str, suite: str, answer: dict) -> None:
+        """Makes the failures in an answer of `gate` known to later batches of its line. Without a line it does nothing."""
+        if answer.get("night"):
+            self._call("PUT", _url("batches", batch, "checks", suite, "night"), json.dumps(answer["night"]).encode())
+
+    def download(self, run: str, tar: "str | Path") -> None:
+        """Writes a tar of the run's logs to this file, which `check` and `upload` take as they do a folder."""
+        with tempfile.TemporaryDirectory(dir=Path(tar).parent) as scratch:
+            partial = Path(scratch, "run.tar")
+            self._exchange("GET", _url("runs", run, "logs"), b"", None, partial)
+            partial.replace(tar)
+
+    def select(self, run: str, generator: str, *, suite: "str | Path | None" = None) -> list:
+        """Returns the rows that a generator yields at the end of a run. The suite, as for `put_suite`, lends it its names."""
+        body = {"select": generator, "suite": None if suite is None else _self_contained(suite).decode()}
+        answer = self._call("POST", _url("runs", run, "rows"), json.dumps(body).encode())
+        if "incomplete" in answer:
+            raise ClusterError(0, {"detail": answer["incomplete"]})
+        for warning in answer["warnings"]:
+            warnings.warn(f"{run}: {warning}", stacklevel=2)
+        return answer["rows"]
+
     def _turn_to(self, run: str) -> None:
         """The node that gets a run stores it, so runs are spread by their names, over the servers that have not just failed."""
         sound = [at for at in range(len(self._servers)) if time.monotonic() >= self._shunned_until.get(at, 0)]
@@ -162,8 +209,7 @@ class Client:
                 self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
 
     def _store_suite(self, method, toml, *path):
-        body = toml.read_bytes() if isinstance(toml, Path) else toml.encode()
-        return self._call(method, _url("suites", *path), body, "application/toml")["suite"]
+        return self._call(method, _url("suites", *path), _self_contained(toml), "application/toml")["suite"]
 
     def _poll(self, answer, url, deadline, verdicts_of):
         while any(verdict["status"] == "running" for verdict in verdicts_of(answer)):
@@ -175,14 +221,14 @@ class Client:
     def _call(self, method, url, body=b"", content_type="application/json"):
         return self._exchange(method, url, body, content_type)[0]
 
-    def _exchange(self, method, url, body, content_type):
-        """Returns the answer and its Location."""
+    def _exchange(self, method, url, body, content_type, into=None):
+        """Returns the answer and its Location. With `into`, the answer is written to that file."""
         deadline = time.monotonic() + self._timeout
         silence, patience = _SILENCE_SECONDS, _SOCKET_TIMEOUT_SECONDS
         while True:
             pause = 0.2
             try:
-                return self._send(method, url, body, content_type, silence, patience)
+                return self._send(method, url, body, content_type, silence, patience, into)
             except urllib.error.HTTPError as error:
                 failure = ClusterError(error.code, _problem(error))
                 if error.code not in _RETRIED_STATUSES:
@@ -202,10 +248,11 @@ class Client:
             self._current = (self._current + 1) % len(self._servers)
             time.sleep(pause)
 
-    def _send(self, method, url, body, content_type, silence, patience):
+    def _send(self, method, url, body, content_type, silence, patience, into):
         server = self._servers[self._current]
         position = None if method == "GET" else self._position(server, silence)
         request = self._request(method, server + url)
+        request.into = into
         if position:
             request.add_header("Cutcheck-Sent-At", position)
         if body:
@@ -268,6 +315,25 @@ def _origin(logs: Path) -> str:
     return ".".join(hashlib.sha256(os.fsencode(text)).hexdigest()[:digits] for text, digits in parts)
 
 
+def _self_contained(toml: "str | Path") -> bytes:
+    if not isinstance(toml, Path):
+        return toml.encode()
+    text = toml.read_bytes()
+    if not _INCLUDES.search(text):
+        return text
+    bundled = subprocess.run([find_program(), "bundle", toml.absolute()], capture_output=True, check=False)
+    if bundled.returncode:
+        raise ValueError(bundled.stderr.decode(errors="replace").strip())
+    return bundled.stdout
+
+
+def _save(response: http.client.HTTPResponse, file: Path) -> None:
+    with file.open("wb") as out:
+        shutil.copyfileobj(response, out)
+    if response.length or response.will_close and "Content-Length" not in response.headers and not response.chunked:
+        raise http.client.HTTPException("the answer is cut short, or has no stated length")
+
+
 def _whole(response: http.client.HTTPResponse) -> object:
     """http.client takes the end of the stream for the end of the headers, and of a body that has no stated length."""
     try:
@@ -290,7 +356,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
         threading.Thread(target=self._watch, args=[ended], daemon=True).start()
         try:
             with urllib.request.build_opener(self).open(request, timeout=self._probe["timeout"]) as response:
-                return _whole(response), response.headers
+                return _save(response, request.into) if getattr(request, "into", None) else _whole(response), response.headers
         finally:
             ended.set()
 
@@ -326,7 +392,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
 
 def _url(*segments, **parameters):
     path = "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
-    query = urllib.parse.urlencode({k: v for k, v in parameters.items() if v is not None})
+    query = urllib.parse.urlencode({k: v for k, v in parameters.items() if v is not None}, doseq=True)
     return f"/v1/{path}?{query}" if query else f"/v1/{path}"
 
 

@@ -305,3 +305,36 @@ def test_a_cluster_that_has_lost_this_clients_call_refuses_it(tmp_path):
             client.batch_summary("night", "kept")
     finally:
         subprocess.run(down)
+
+
+def test_a_whole_night(nodes, tmp_path):
+    (tmp_path / "shared.toml").write_text("[derive.leads]\ninit = false\nstep = 'prev(e).leads or e.leader'\n")
+    suite = tmp_path / "suite.toml"
+    suite.write_text("include = ['shared.toml']\n[two]\nquery = 'possibly count(p.leads for p in procs) >= 2'\n")
+    for seed in (0, 1):
+        with RunLog(tmp_path / f"run{seed}") as run:
+            run.process("a").set(leader=True)
+            run.process("b").set(leader=seed == 1)
+    client = Client([node["url"] for node in nodes])
+    client.put_suite("safety", suite)
+
+    def exit_code(batch, seeds):
+        client.declare_batch(batch, runs=2, line="main")
+        for seed in seeds:
+            client.upload(f"{batch}-{seed}", tmp_path / f"run{seed}", suite="safety", batch=batch, tags={"seed": seed, "a": "b&c"}, wait=False)
+        answer = client.gate(batch, "safety")
+        client.record_night(batch, "safety", answer)
+        return answer["digest"]["gate"]["exit"]
+
+    assert exit_code("short", [0]) == 3
+    assert exit_code("first", [0, 1]) == 1
+    assert exit_code("second", [0, 1]) == 0
+    with urllib.request.urlopen(nodes[0]["url"] + "/v1/runs/first-1") as described:
+        assert json.load(described)["tags"] == {"seed": "1", "a": "b&c"}
+
+    client.download("first-1", tmp_path / "again.tar")
+    client.upload("again", tmp_path / "again.tar")
+    assert client.select("again", "(name(p), p.leads) for p in procs", suite=suite) == [["a", True], ["b", True]]
+    with pytest.raises(ClusterError):
+        client.download("none", tmp_path / "none.tar")
+    assert not (tmp_path / "none.tar").exists()

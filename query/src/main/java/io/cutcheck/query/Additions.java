@@ -41,9 +41,16 @@ public record Additions(
             List.copyOf(derived), definition, Collections.unmodifiableSortedMap(counted));
   }
 
-  /** If the expression reads a column, and then at most calculates with literals, the name of the map of its values. */
-public static Optional<String> mapOfValues(Expr read) {
-if (read instanceof Expr.Arithmetic(Expr.Operator operator, Expr left, Expr.IntegerLiteral right, _)) { return mapOfValues(left).map(name -> operator + " " + right.value() + " " + name); }
+  /**
+   * If the expression reads a column, and then at most calculates with literals, the name of the
+   * map of its values.
+   */
+  public static Optional<String> mapOfValues(Expr read) {
+    if (read
+        instanceof
+        Expr.Arithmetic(Expr.Operator operator, Expr left, Expr.IntegerLiteral right, _)) {
+      return mapOfValues(left).map(name -> operator + " " + right.value() + " " + name);
+    }
     return Optional.ofNullable(
             switch (read) {
               case Expr.VariableOf it -> "variable " + it.variable();

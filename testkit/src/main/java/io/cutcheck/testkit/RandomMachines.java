@@ -203,7 +203,9 @@ public final class RandomMachines {
             "distinct(%s)"
                 .formatted(
                     random.of(
-                        "m.txn for m in " + messages, "(s.x - 1) % 3 * 2 for s in " + states, "(m.kind, m.credits // 2 + 1) for m in " + messages,
+                        "m.txn for m in " + messages,
+                        "(s.x - 1) % 3 * 2 for s in " + states,
+                        "(m.kind, m.credits // 2 + 1) for m in " + messages,
                         "(src(m), m.kind) for m in " + messages,
                         "label(s) for s in " + states,
                         "s.word for s in " + states,

@@ -24,7 +24,8 @@ public final class AddedColumn {
   final IntArrayList states = new IntArrayList();
   final LongArrayList values = new LongArrayList();
   final LongArrayList keys = new LongArrayList();
-  final BitSet removals = new BitSet(); private int sortedSize;
+  final BitSet removals = new BitSet();
+  private int sortedSize;
 
   AddedColumn(String name, ValueType type, ValueType keyType, int processes) {
     this.name = name;
@@ -63,7 +64,11 @@ public final class AddedColumn {
   }
 
   /** Sorts the changes of each event by key. */
-  void sort(LongComparator order) { if (sortedSize == size()) { return; } sortedSize = size();
+  void sort(LongComparator order) {
+    if (sortedSize == size()) {
+      return;
+    }
+    sortedSize = size();
     int[] first = firsts();
     for (int process = 0; keyType != null && process < ends.length; process++) {
       for (int from = first[process], to = from; from < first[process + 1]; from = to) {

@@ -1,5 +1,4 @@
 package io.cutcheck.detect.loops;
-import java.util.function.LongUnaryOperator;
 
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
@@ -18,6 +17,7 @@ import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Computes a question's {@link Additions}: all its derived variables in one pass over each log, and
@@ -67,7 +67,8 @@ public final class Deriver {
         rule.start(process);
       }
       for (int state = 1; state <= trace.events().countOf(process); state++) {
-        compiler.charge(steps); event.member = Slot.state(process, state);
+        compiler.charge(steps);
+        event.member = Slot.state(process, state);
         for (int at = 0; at < rules.length; at++) {
           try {
             rules[at].step(process, state);
@@ -106,10 +107,12 @@ public final class Deriver {
         .counted()
         .forEach(
             (name, counted) -> {
-LongUnaryOperator after = LongUnaryOperator.identity();
-Expr read = counted;
-for (; read instanceof Expr.Arithmetic term; read = term.left()) { after = after.compose(calculation(term)); }
-switch (read) {
+              LongUnaryOperator after = LongUnaryOperator.identity();
+              Expr read = counted;
+              for (; read instanceof Expr.Arithmetic term; read = term.left()) {
+                after = after.compose(calculation(term));
+              }
+              switch (read) {
                 case Expr.VariableOf it -> {
                   if (trace.variables().get(it.variable()) instanceof Variable all) {
                     list(added, name, all.type(), all.first(processes), all::value, after);
@@ -131,32 +134,47 @@ switch (read) {
                         name,
                         ValueType.STRING,
                         trace.events().count(),
-                        trace.labels()::codeOf, after);
+                        trace.labels()::codeOf,
+                        after);
                 default ->
                     list(
                         added,
                         name,
                         ValueType.STRING,
                         processes,
-                        process -> added.strings().add(trace.processNames().get(process)), after);
+                        process -> added.strings().add(trace.processNames().get(process)),
+                        after);
               }
             });
   }
 
   /** A value that wraps is one key too many, and no query that fits can yield it. */
-private static LongUnaryOperator calculation(Expr.Arithmetic term) {
- long right = ((Expr.IntegerLiteral) term.right()).value();
- return switch (term.operator()) { case ADD -> it -> it + right; case SUBTRACT -> it -> it - right; case MULTIPLY -> it -> it * right; case DIVIDE -> it -> Math.floorDiv(it, right); case REMAINDER -> it -> Math.floorMod(it, right); };
-}
+  private static LongUnaryOperator calculation(Expr.Arithmetic term) {
+    long right = ((Expr.IntegerLiteral) term.right()).value();
+    return switch (term.operator()) {
+      case ADD -> it -> it + right;
+      case SUBTRACT -> it -> it - right;
+      case MULTIPLY -> it -> it * right;
+      case DIVIDE -> it -> Math.floorDiv(it, right);
+      case REMAINDER -> it -> Math.floorMod(it, right);
+    };
+  }
 
-private static void list(AddedColumns added, String name, ValueType type, int count, IntToLongFunction values, LongUnaryOperator after) {
+  private static void list(
+      AddedColumns added,
+      String name,
+      ValueType type,
+      int count,
+      IntToLongFunction values,
+      LongUnaryOperator after) {
     if (type == ValueType.BOOLEAN) {
       return;
     }
     AddedColumn column = added.add(name, ValueType.BOOLEAN, type);
     var seen = new HybridTable();
     for (int at = -1; at < count; at++) {
-      long stored = at < 0 ? 0 : values.applyAsLong(at); long value = type == ValueType.INTEGER ? after.applyAsLong(stored) : stored;
+      long stored = at < 0 ? 0 : values.applyAsLong(at);
+      long value = type == ValueType.INTEGER ? after.applyAsLong(stored) : stored;
       if (seen.intern(value, column.size()) == column.size()) {
         column.put(0, 0, value, 1);
       }

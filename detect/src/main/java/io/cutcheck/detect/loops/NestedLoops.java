@@ -8,7 +8,6 @@ import io.cutcheck.query.Mail;
 import io.cutcheck.query.Relation;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.UnboundNames;
-import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -167,7 +166,7 @@ final class NestedLoops {
   }
 
   private LongPredicate binding(Slot slot, long steps, BooleanSupplier body) {
-    
+
     return member -> {
       compiler.charge(steps);
       slot.member = member;

@@ -33,7 +33,7 @@ import java.util.function.LongUnaryOperator;
 final class ValueCompiler {
   private static final long STEPS_A_CHARGE = 4096;
 
-/** Whether one state is before another. */
+  /** Whether one state is before another. */
   interface Order {
     boolean isBefore(int process, int state, int laterProcess, int laterState);
   }
@@ -48,7 +48,8 @@ final class ValueCompiler {
   final Map<String, DerivedScalar> scalars = new HashMap<>();
 
   final Map<String, MapView> maps = new HashMap<>();
-  private final Order order; private long uncharged;
+  private final Order order;
+  private long uncharged;
 
   /**
    * @param strings the run's, with room for others
@@ -63,9 +64,16 @@ final class ValueCompiler {
   }
 
   /** The meter hears of small charges in batches. */
-void charge(long steps) { uncharged += steps; if (uncharged > STEPS_A_CHARGE) { long due = uncharged; uncharged = 0; meter.charge(due); } }
+  void charge(long steps) {
+    uncharged += steps;
+    if (uncharged > STEPS_A_CHARGE) {
+      long due = uncharged;
+      uncharged = 0;
+      meter.charge(due);
+    }
+  }
 
-boolean isText(Expr expr, Slot scope) {
+  boolean isText(Expr expr, Slot scope) {
     return typeOf(expr, scope) == ValueType.STRING;
   }
 

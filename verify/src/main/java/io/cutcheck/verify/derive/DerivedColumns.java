@@ -1,6 +1,4 @@
 package io.cutcheck.verify.derive;
-import java.util.Deque;
-import java.util.ArrayDeque;
 
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
@@ -17,7 +15,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -183,9 +183,12 @@ public final class DerivedColumns {
       LongSet values = new LongOpenHashSet(new long[] {0});
       Optional<ValueType> type = Optional.of(ValueType.STRING);
       Deque<Expr.Arithmetic> terms = new ArrayDeque<>();
-Expr read = entry.getValue();
-while (read instanceof Expr.Arithmetic term) { terms.push(term); read = term.left(); }
-switch (read) {
+      Expr read = entry.getValue();
+      while (read instanceof Expr.Arithmetic term) {
+        terms.push(term);
+        read = term.left();
+      }
+      switch (read) {
         case Expr.VariableOf it -> {
           type = run.variableType(it.variable());
           run.variable(it.variable())
@@ -220,12 +223,25 @@ switch (read) {
       if (type.filter(it -> it != ValueType.BOOLEAN).isPresent()) {
         AddedColumn column = added.add(entry.getKey(), ValueType.BOOLEAN, type.get());
         LongSet yielded = values;
-for (Expr.Arithmetic term : type.get() == ValueType.INTEGER ? terms : List.<Expr.Arithmetic>of()) { yielded = LongOpenHashSet.toSet(yielded.longStream().map(value -> calculate(value, term))); }
-yielded.forEach(value -> column.put(0, 0, value, 1)); } } }
+        for (Expr.Arithmetic term :
+            type.get() == ValueType.INTEGER ? terms : List.<Expr.Arithmetic>of()) {
+          yielded =
+              LongOpenHashSet.toSet(yielded.longStream().map(value -> calculate(value, term)));
+        }
+        yielded.forEach(value -> column.put(0, 0, value, 1));
+      }
+    }
+  }
 
-/** What wraps can't be yielded by a query that fits the run. */
-private static long calculate(long left, Expr.Arithmetic term) {
- long right = ((Expr.IntegerLiteral) term.right()).value();
- return switch (term.operator()) { case ADD -> left + right; case SUBTRACT -> left - right; case MULTIPLY -> left * right; case DIVIDE -> Math.floorDiv(left, right); case REMAINDER -> Math.floorMod(left, right); };
-}
+  /** What wraps can't be yielded by a query that fits the run. */
+  private static long calculate(long left, Expr.Arithmetic term) {
+    long right = ((Expr.IntegerLiteral) term.right()).value();
+    return switch (term.operator()) {
+      case ADD -> left + right;
+      case SUBTRACT -> left - right;
+      case MULTIPLY -> left * right;
+      case DIVIDE -> Math.floorDiv(left, right);
+      case REMAINDER -> Math.floorMod(left, right);
+    };
+  }
 }

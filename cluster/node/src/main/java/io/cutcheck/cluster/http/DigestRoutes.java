@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.DigestService;
@@ -14,10 +15,12 @@ import io.cutcheck.cluster.reports.ForeignNames;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.view.digest.BatchDigest;
 import java.io.IOException;
+import java.time.Duration;
 
 /** A batch's failures in groups and in issues, its counts, and the gate's two calls. */
 record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private static final String CHECK = "/v1/batches/{batch}/checks/{suite}";
+  private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
   private static final int LARGEST_NIGHT = 4 << 20;
@@ -48,11 +51,25 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
             .getBytes(UTF_8));
   }
 
+  /** With {@code wait}, returns once no verdict is running, or when that time is up. */
+  private void awaitVerdicts(HttpCall call) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + call.waitTime().toNanos();
+    while (deadline - System.nanoTime() > 0
+        && batches.digests().results(call.name("batch"), call.name("suite")).running() > 0) {
+      if (call.clientHasGone()) {
+        throw new Unavailable("the client has gone");
+      }
+      Thread.sleep(PAUSE);
+    }
+  }
+
   private void results(HttpCall call) throws IOException, InterruptedException {
+    awaitVerdicts(call);
     GateRoutes.reply(call, batches.digests().results(call.name("batch"), call.name("suite")));
   }
 
   private void report(HttpCall call) throws IOException, InterruptedException {
+    awaitVerdicts(call);
     reply(
         call,
         batches
@@ -61,6 +78,7 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   }
 
   private void gate(HttpCall call) throws IOException, InterruptedException {
+    awaitVerdicts(call);
     var request =
         new DigestService.Request(baseline(call), call.flag("strict"), call.caller().isReadOnly());
     DigestService.Gated gated =

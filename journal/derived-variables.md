@@ -1,0 +1,75 @@
+# Derived variables, statistics, rows and holds
+
+## The problem
+
+On etcd's Raft, "no send between a crash and its restart" was `incomplete` in three spellings, and a p99 needed a quadratic query that was `incomplete` at 4,900 operations.
+A verdict showed one stuck payment of three. A witness's schedule had 2,374 turns that no simulator could follow.
+
+## What was chosen
+
+| form | how | what it rules out |
+| --- | --- | --- |
+| `[derive]` | engine and checker each compute the columns. They are compared change by change, and become a `Trace` like any other, with a `Checker` of its own | no rule knows of them, so all rules work on them |
+| a question's derivations | follow its expanded query as text, as a model does | reports, helpers of a search, proofs' digests and the gate's wording all go by that text already, and needed no change |
+| `sends`, `receives` | parsed as `sent` or `received` with `sender(m) == s` | a new domain would have touched some 25 files. The two evaluators of a single cut recognise the pattern, and go straight to the event's messages |
+| `distinct` over many cuts | a count over the keys of an added map that has the column's values | see below |
+| `percentile` over many cuts | compared with c, it is the sign of a sum with a weight for each member | flows decide it |
+| `finally`, `select` | compiled loops with a hash join, and for `finally` the join engine if those are slow | the join's own listing may repeat a row, and a percentile needs each exactly once |
+
+Not built, and so not measured:
+
+- `distinct` as "count the bindings that no earlier one equals". It needs an order on messages and processes that the language lacks, and is quadratic in a hot value.
+- `percentile` as a `min` of the values that enough others do not exceed. That is the quadratic query that users wrote.
+- One extended trace for a whole suite. Codes of new strings would then depend on which questions are asked, and `verify`, which has one verdict, could number them otherwise.
+  The price is that a variable is computed again for each different set that reads it, and that a checker keeps only two such sets.
+
+## Measurements
+
+Milliseconds for one question, with its confirmation and without reading, on two cores of a machine whose load was about 50 on 32 cores. They are single runs, and good to a factor of two.
+The recipes are on `examples/machines/simulate.py --clients 400 --calls 1630`, which is 2 million events. "Warm" is the fourth round in one JVM, with a new `Checker` for each question.
+
+| recipe | in one `check` | warm: deriving twice | warm: deciding and confirming |
+| --- | --- | --- | --- |
+| never after Y until Z | 1,450 | 259 | 278 |
+| A leads to B within T | 1,867 | 656 | 267 |
+| a state machine | 401 | 191 | 54 |
+| a sliding window | 1,229 | 852 | 92 |
+| a percentile | 1,585 | 1,198 | 347 |
+
+So the aim of a second is met warm by all but the percentile, and cold only by the state machine. The profile is flat: hash maps, fields' ranks and closures, on both sides.
+Batching the meter's charges and sorting the changes once came after this table, and their gain is not measured.
+
+On a payments run of 2 million events:
+
+| query | ms | method |
+| --- | --- | --- |
+| `finally percentile(99, …)` of a request joined to its answer; of every message's transit | 642; 523 | loops |
+| `finally distinct(m.txn for m in sent)`; of `(src(m), dst(m))` | 225; 387 | loops |
+| `highest percentile(90, (p.locks …))` | 752 | sum |
+| `possibly any(… for e in events for m in sends(e))` | 327 | join |
+| `highest max(count(true for m in sends(p)) for p in procs)` | 9,222 | join |
+| `highest distinct(m.txn for m in inflight if m.kind == "commit")`, skew 50 | 34,394 | windows |
+| `highest distinct(k …)` of the prepared transactions, skew 50 | 41,054 | windows |
+
+A tester found `distinct((p.g, p.x // 2) …)` left to a visit of every cut. Maps of values now follow arithmetic with literals. Any other expression still is left so.
+
+## Holds on etcd
+
+Of 100 runs with `stale_read`, 57 are not linearizable in some schedule, and 30 of those are linearizable in their own. Each of the 30 got one hold, and one got two: a client's call, by 111 to 744 ms.
+The simulator was given an option to delay a client's call, and the new runs were checked with `definitely not linearizable` and `skew = 0`.
+
+| delay | runs of 30 that then fail for real |
+| --- | --- |
+| the holds | 10 |
+| the holds and 10 ms | 8 |
+| 0 ms at the same calls | 1 |
+
+That proves less than it seems to. The simulator draws all its random numbers from one stream, so a delay changes the rest of the run, and 27 runs in 100 fail anyway. HELDCALL
+A fair trial needs a stream for each process and link.
+
+## Next
+
+- Share a derived column between the sets that read it, where it has no new string. Give the checker a cheaper test of a finished column than computing it again.
+- Make `count(… for m in sends(p))` a column of the process, which would mend the 9 s above.
+- Holds for histories with repeated values, and the message's id in a hold: a `Trace` keeps no ids.
+- The page: progress of a running batch, and a suite's names in its query box. `demo` and `cluster up` still choose some of their ports, and a cluster refuses suites over 480 KiB.
