@@ -64,7 +64,7 @@ The simulator was given an option to delay a client's call, and the new runs wer
 | the holds and 10 ms | 8 |
 | 0 ms at the same calls | 1 |
 
-That proves less than it seems to. The simulator draws all its random numbers from one stream, so a delay changes the rest of the run, and 27 runs in 100 fail anyway. HELDCALL
+That proves less than it seems to. The simulator draws all its random numbers from one stream, so a delay changes the rest of the run, and 27 runs in 100 fail anyway. The reason names the held call in only 1 of those 10, and in 4 of those 8.
 A fair trial needs a stream for each process and link.
 
 ## Next
