@@ -92,7 +92,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [packs](packs.md) | many small runs in one call and one file, and what a small run costs |
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [dealing-out-jobs](dealing-out-jobs.md) | queues in order of arrival, sharing the end of a burst, and turns that lose nothing |
-| | [one-queue](one-queue.md) | the design of one queue that nodes and workers pull from, what its core does in simulation, and the steps to it |
+| | [one-queue](one-queue.md) | one queue that nodes and workers pull from: leases, late jobs, fair shares, and what was wrong at first |
 | | [small-waits](small-waits.md) | small runs among large ones, frozen nodes, idle nodes, and the cluster's part of a full-size run |
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
 | | [waits](waits.md) | why runs waited on real machines, and what each remedy gained and cost |

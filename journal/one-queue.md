@@ -1,13 +1,11 @@
 # One queue, pulled under leases
 
-**This is a design. Only its core exists (`LeaseQueue`, `FairLines`), and no node calls that yet.** The rest was worked out by reading the code, and has not been tried.
-
 ## The problem
 
 Five one-core nodes that can decide 72 small runs a second decide 31 when they are offered 360, since validating crowds out verdicts. With full-size runs at twice their capacity, no verdict came for 64 s.
 Every machine that checks is a member with a session: on 484 the leader was 80% busy at 36 runs a second. Over half of all uploads are passed on to another node.
 
-The cause is that a job has an owner, in its row, from its first moment. Each way in which that choice can be wrong has its own remedy:
+The cause was that a job had an owner, in its row, from its first moment. Each way in which that choice can be wrong had its own remedy:
 
 | the owner | remedy | where |
 | --- | --- | --- |
@@ -19,86 +17,74 @@ The cause is that a job has an owner, in its row, from its first moment. Each wa
 | is too small | moving the claim | `CheckTable.suited`, `LargerNodes` |
 | must hear of all this | a cursor on its queue | `QueueFollower`, `JobQueue`, `ReservedRuns`, `ChangeClaims` |
 
-All of these go, but for the part of `Handover` that finishes what is begun, and the part of `LargerNodes` that decides a 413. So do `HelperRecruiter` and `SearchInvitation`.
-What stays is what runs a job (`JobAttempt`, `JobExecutor`, `TraceLoader`, `VerdictPublisher`, `scheduling`), and `Publish`. That already takes a result from anybody, keeps the first, and raises the alarm if a second differs.
+All of these are gone, and so is `HelperRecruiter`. [Early answers](early-answers.md) has the upload's side.
+What stays is what runs a job, and `Publish`. That already took a result from anybody, kept the first, and raised the alarm if a second differed.
 
 ## Rows
 
-- `JobClaim` loses `owner`, `moved` and `lostSeconds`. It keeps `origin`, `since`, `attempts` and `failure`, and gains its *line*: the batch that asked first, or one line for all runs without a batch. If that batch cancels, the job moves to another that still wants it.
-- `CheckTable.JOBS` is keyed by origin, line and `since`, and `JOB_COUNTS` by origin and line. Those counts are the backlog's metric. A `RowConversion` rewrites the old rows.
-- A lease has no row. So a run costs two commands, `Upload` and `Publish`, both by the pack.
-- A job that kills its worker must still be set aside. The leader counts an attempt when a lease ends in silence, not when it begins. Spot machines die innocently, so from the second silence the job runs alone on a node, and only deaths there count.
+A claim has its origin, its *line* (the batch that asked first), its block of arrival, and what has befallen it. The queue is keyed by the first three. `OwnedJobs` converts the old queues.
+A job stays in its line if that batch cancels while another wants it. The first design moved it, but that changes its identity and so restarts its attempt, and a cancelled batch's line is short anyway.
+
+**Counting attempts.** A job that kills its machine must be set aside, and a run should cost only two commands.
+
+| who counts | |
+| --- | --- |
+| the machine, before every attempt | as before 4.0: a third command for each run |
+| the leader, when a lease ends in silence | the first design. A lone node is its own leader, and dies with the job, so nobody counts |
+| the leader, at each grant | counts jobs that were only fetched ahead |
+| **the machine, before any attempt but the first** | the leader says when one is *in doubt*: its last holder fell silent, or it is older than the term and granted in the first 10 s. A job that killed the last leader is at the head of its line |
 
 ## Leases
 
-The leader's memory holds the head of each line, and who works on what. It reads on from a cursor as a line runs short.
+**One call** states all that a machine holds, so it may be lost or repeated. It waits at the leader for news, and a machine whose job ends makes the next call without waiting. Then a grant may cross a call that does not name it.
+So each call says up to which earlier one the answers are *settled*, and the leader keeps later grants. Dropping such answers was simpler, but with a slow leader no grant would ever count.
 
-**One call**, every 500 ms and whenever a job ends, says all that the worker holds, its *pace*, and how many jobs it could begin. The answer has new jobs, each with its `JobRecord`, and those that are needed no more. An idle worker's call waits for work.
-Results travel in the same call, and the leader's next block has them as `Publish`. The call states and never changes by steps, so it may be lost or repeated, and a new leader learns all leases by listening for a second.
-Any node takes the call, and sends its workers' calls on together, as `RequestBatcher` does with commands. So 2,000 busy workers are 4,000 entries a second for the leader, but few requests.
+**The leader chooses the machine,** not the other way round. If idle machines polled, or their nodes watched the queue, each upload would wake them all, and the first to come would take a whole pack.
+Keepers pass calls on in bulk, and other nodes go through their keeper. Above 500 machines the period grows, so that the leader hears a thousand calls a second.
 
-**Late jobs.** A worker that is silent for 1.5 s loses its leases, and its jobs wait in their old places. Pace is the share of a core that its jobs have lately had. Below a third, its jobs also go to a worker above two thirds, and the first result wins.
+**Results do not travel in the call,** as the first design had it. A report must be on two disks before its command, so it goes to a node that has the run, which packs it with others.
 
 | a job is late if | |
 | --- | --- |
 | its lease is not renewed | misses the slow worker: in the simulation, a job of under a second took 10.7 s more |
 | it has taken twice its expected time | not built. It needs a guess at each job's cost, repeats every long search, and rescues a job of 10 s only after 20 |
-| **its worker is silent, or is slow while another is quick** | needs no guess. Where all are slow, nothing runs twice |
+| **its machine is silent, or is slow while another is idle** | needs no guess. Where all are slow, nothing runs twice |
 
-Time spent waiting for a run's bytes lowers the pace too. A worker that has been slow must measure its pace while idle, or it never counts as quick again; `PaceProbe` does that for keepers.
+**Fair shares.** The next job is the oldest of the line that holds the least. Taking turns by jobs gave a pull request's small runs 2.9 times their time alone, beside a night of large ones.
+Origins need no shares at the leader: a machine has room for each, and [its scheduler](sharing-a-node.md) divides the cores.
 
-**Fair shares.** The next job is the oldest of the line that holds the fewest cores. That needs no costs either. Taking turns by jobs gave a pull request's small runs 2.9 times their time alone, beside a night of large ones, in one history. Origins stay classes above the lines, with the shares of [today's scheduler](sharing-a-node.md).
+### What was wrong at first
 
-**Not yet in the core:** origins; a worker's memory, against `RunFacts.leastMemoryBytes`; a node's preference for the runs that it holds, among the first few of a line; small jobs by the pack; counting silences; the pause of a job that is set aside.
-A search's units become jobs that live only in memory, in their job's line. `PendingUnits` already lets the first outcome win.
+| guess | what showed | now |
+| --- | --- | --- |
+| small jobs go 64 to a core | where they take 0.2 s, as on a cold JVM, that is 13 s of work. A killed leader cost the worst job 7.1 s, a frozen relay 3.4, and a pull request took 2.45 times as long | a machine says what its small jobs take, and gets half a second of them: 3.6 s, 2.2 s and 2.11 |
+| a new leader listens for a second | the 3.6 s above | until no new machine has called for 0.3 s: 3.0. Newer jobs go out at once |
+| a long job is never repeated for a slow machine | on a machine with a tenth of a core every question seems long. In `SlowMachineTest` a run waited 160 s, and 590 s at a hundredth | only a search that has helpers is spared: under 45 s |
+| waiting for a run's bytes makes a worker slow | on 3 real nodes and 12 workers, 14 of 160 runs were checked twice. Both workers waited for the same nodes, and ended within a second of each other | 10 s of each wait are excused |
+| any replica can be asked for the logs | a job starts when two have them. The third then fetched the run a second time, to send it on | it answers 404 |
+| a node takes its first job as soon as it is ready | the leader had last heard that it was cold | it waits to be heard |
 
-## What the core does
+## Workers
 
-`LeaseQueueTest`, in virtual time: ten one-core workers, log-normal costs, random arrivals, and 2 ms a call. 30 histories each.
-The model has no fetching, cold JVM, election or cost at the leader, so **these are the rules' own share of each bar, and no forecast.**
+A worker runs a node's classes against four narrow interfaces, and a catalog that takes only a `JobRequest`. Giving it a whole remote store and catalog was less code, but `Publish` names files, and a worker could have named any.
+The node reads the job itself, and takes only the verdicts. A pass has no expiry: that would need agreeing clocks and renewals through a search of days, and a pass is useless without a token, which can be revoked.
 
-| case | least | median | most |
-| --- | --- | --- | --- |
-| capacity used at twice and five times overload, jobs of 0.2 s | 97.4% | 98% | 98.4% |
-| the same with jobs of 10 s | 98.2% | 99% | 99.1% |
-| at 70% load and 0.2 s a job, the worst job's time beyond its own work: no fault | 0.11 s | 0.19 | 0.33 |
-| one worker is killed | 0.17 | 1.51 | 1.59 |
-| one is frozen | 0.15 | 1.51 | 1.63 |
-| one has a fiftieth of a core | 0.51 | 0.53 | 0.63 |
-| the leader forgets all leases | 1.00 | 1.02 | 1.18 |
-| 2,000 jobs of 0.5 s behind an hour of jobs of 10 s, against their time alone | 2.02 | 2.04 | 2.07 |
+**Searches.** A worker has no port, so nobody can push units to it. A search has a *host*, which is its own node or a node of its worker's choice, and helpers fetch units there. The leader lends idle machines to the search that has the fewest.
+Units as leases at the leader, as first planned, would have put every unit's bytes through its one thread.
 
-No job ran twice for being long, for a new leader, or with all workers at a tenth of a core. Replacing every worker, and then killing all for ten minutes, lost no job.
+**A small node's proofs** are [passed on](bugs/small-node-refuses-a-large-runs-proofs.md) to a larger node, and are no job: a client is waiting, and nothing is stored.
 
-Two bars are at risk. A dead leader costs its session of 2 s, an election, and then the second of listening: over 3 s. Without the listening the worst job took only 0.34 s more, but jobs ran twice. So followers should keep the leases that they pass on, or the new leader should hand out only jobs newer than its term at first.
-And a killed worker loses the run that it has read, so a full-size job is delayed by its reading as well.
+## In simulation
 
-## 202, and rejections that come late
+`LeaseQueueTest`: the real relay, leader and loop on three nodes, ten one-core model workers, log-normal costs and random arrivals; three histories each.
+The model has no fetching, cold JVM or cost at the leader, so these are the rules' own share of each bar.
 
-With `Prefer: respond-async`, `Upload` records a run that has its tar's hash and no other `RunFacts`: it is *unvalidated*. Its job validates it and goes on to the questions, so it is parsed once. The facts, the manifest's tags and `LogDigest` come back with the first result.
+@@SIM@@
 
-- An unvalidated member counts as running, **also if its upload named no suite**, so it needs a job of its own then. No batch passes with one. This is where a false pass could come in, so `GateModel` gets the state first.
-- A rejection is one command that does what `Reject` does, for every batch that the run has joined meanwhile, and frees the name. It needs the upload's origin and position, so the row keeps them: a late rejection must not undo a later upload that has mended it.
-- An unvalidated upload mends no rejection, and `OtherNames` can judge it only once its digest is known.
-- Other bytes under a taken name may be the same logs, which only parsing tells. That upload waits, as a plain one does.
-- "Too large" is a rejection only if it is so for every node. A worker that is too small gives the job back.
-- A plain `PUT` is the same upload, and then waits for the validation. `ForgottenRuns` already validates what it finds.
+## On real processes
 
-## Workers' tokens
+@@REAL@@
 
-`Role` is a ladder, in which each includes those before it. A worker's role must stand beside it: it may make the one call, and read the files and suites of the jobs that it was granted, and nothing else.
-Replicas can't see the leader's memory, so a grant carries a signed, expiring permit for each slice. A worker checks the slice's hash. It sends its reports to a node, which stores them, so it writes to no disk or bucket.
-A worker is trusted for verdicts, as a node is. The docs must say that its token can make a batch pass.
+## Next
 
-## The order of steps
-
-Main works after each.
-
-1. Give the core origins, memory and packs. Add `line` to the claim, and the index by line beside the one by owner.
-2. Serve the call at the leader, and run the worker's loop in each node, for `JobOrigin.BACKGROUND` alone. Those jobs have no trace in memory to lose. Port `JobHistoriesTest` and `EveryJobEndsTest`.
-3. Move ad-hoc queries and first checks over. An upload's node begins by holding the job, which the call already allows. Delete stealing, takeover, dealing out, the owner and its index. `SchedulingRulesTest` and `StrandedJobsTest` keep their limits.
-4. Add the token, `cutcheck worker`, `cluster up --workers`, the metric and the chart. Make workers victims of the audit. `WarmUp` rehearses the first granted job.
-5. Add unvalidated runs and 202, the gate's model first. Then switch `submit` and the libraries.
-6. Have a plain `PUT` store and wait. Delete bids and passing on. Only now does overload cost no verdicts. Measure a small run's CPU here, in turns with the step before.
-7. Lease the search's units, and a small node's [proofs and diagrams](bugs/small-node-refuses-a-large-runs-proofs.md).
-8. Take out the uses of `Peers.isLarge` one at a time, while 1,000 nodes without workers still work.
+@@NEXT@@
