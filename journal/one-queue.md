@@ -40,7 +40,7 @@ A job stays in its line if that batch cancels while another wants it. The first 
 So each call says up to which earlier one the answers are *settled*, and the leader keeps later grants. Dropping such answers was simpler, but with a slow leader no grant would ever count.
 
 **The leader chooses the machine,** not the other way round. If idle machines polled, or their nodes watched the queue, each upload would wake them all, and the first to come would take a whole pack.
-Keepers pass calls on in bulk, and other nodes go through their keeper. Above 500 machines the period grows, so that the leader hears a thousand calls a second.
+Keepers pass calls on in bulk, and other nodes go through their keeper. Each link is paced (`QueuePace`), and the period and the silence grow with that.
 
 **Results do not travel in the call,** as the first design had it. A report must be on two disks before its command, so it goes to a node that has the run, which packs it with others.
 
@@ -62,6 +62,7 @@ Origins need no shares at the leader: a machine has room for each, and [its sche
 | a long job is never repeated for a slow machine | on a machine with a tenth of a core every question seems long. In `SlowMachineTest` a run waited 160 s, and 590 s at a hundredth | only a search that has helpers is spared: under 45 s |
 | waiting for a run's bytes makes a worker slow | on 3 real nodes and 12 workers, 14 of 160 runs were checked twice. Both workers waited for the same nodes, and ended within a second of each other | 10 s of each wait are excused |
 | any replica can be asked for the logs | a job starts when two have them. The third then fetched the run a second time, to send it on | it answers 404 |
+| passing calls on in bulk is enough | a link sent whenever it had a call, and again after each answer. On 95 real nodes and 380 workers the one-core leader was full before any run came, with 208 such requests a second at 2.2 ms each. Commands timed out, workers offered each result to six nodes twice a second, and 1,003 runs took 290 s | all nodes together send 250 requests a second at most, and a keeper ten. In `QueueTrafficTest` that leader gets 21 a second from idle workers, and 86 from restless ones. Results are kept for five minutes, and offered ever more slowly. Workers leave a large cluster's keepers |
 | a node takes its first job as soon as it is ready | the leader had last heard that it was cold | it waits to be heard |
 
 ## Workers
@@ -76,15 +77,40 @@ Units as leases at the leader, as first planned, would have put every unit's byt
 
 ## In simulation
 
-`LeaseQueueTest`: the real relay, leader and loop on three nodes, ten one-core model workers, log-normal costs and random arrivals; three histories each.
+`LeaseQueueTest`: the real relay, leader and loop on three nodes, ten one-core model workers, log-normal costs and random arrivals; three or five histories each, before the links were paced.
 The model has no fetching, cold JVM or cost at the leader, so these are the rules' own share of each bar.
 
-@@SIM@@
+| case | |
+| --- | --- |
+| capacity used at twice and five times overload, jobs of 0.2 s or 10 s | 98.7 to 99.5% |
+| at 70% load and 0.2 s a job, the worst job's time beyond its own work: no fault | 0.5 to 0.9 s |
+| one worker is killed; frozen; has a fiftieth of a core | 1.5 to 1.9; 1.5 to 1.7; 0.6 to 1.6 |
+| the node that passes a third of the calls on is frozen | 0.8 to 2.4 |
+| another keeper leads; the leader is killed, and its session takes 2 s to end | 0.6 to 1.1; 2.8 to 3.1 |
+| 2,000 jobs of 0.5 s behind an hour of jobs of 10 s, against their time alone | 2.1 times |
 
 ## On real processes
 
-@@REAL@@
+Three one-core nodes and no workers, small payments runs sent singly with 202, on a machine with a load of 30 to 50; once each, before the links were paced. Every verdict was the planted one, and no run was lost.
+Their capacity was 48 runs a second before the overload, and 60 after it. The faults met 25 a second, which is about all that two nodes can do while they repair.
+
+| case | decided a second | slowest 1%, s: acknowledgement, verdict |
+| --- | --- | --- |
+| no fault | 24 | 0.1, 0.6 |
+| 110 a second offered; then 259 | **25; 22**, and 52 over the whole 82 s | 0.4, 29; 0.6, 57 |
+| a follower's syncs take 2 s | 26 | 0.6, 1.5 |
+| a follower has 15% of a core | 24 | 6.7, **8.5** |
+| the leader has | 20 | 12.4, **12.5** |
+| the leader is frozen; killed | 16; 12 | 3.3, **6.7**; 3.7, **7.9** |
+
+So the bars for overload and for one faulty machine are missed on three nodes. Under overload no work is wasted, but storing takes the same cores and goes first. Holding uploads back for the sake of verdicts would meet the bar, and end no night sooner.
+With a starved node nearly all of the wait is for the acknowledgement, which no lease can help.
+
+A new one-core worker's first full-size run took 13 and 14 s, its second 7 and its third 5, on this machine. On real machines, where its thread still had a lower priority than the compiler's, it had taken 29 s.
 
 ## Next
 
-@@NEXT@@
+- Not measured: overload and faults with workers or on five nodes; 2,000 light workers (`bench/LightWorkers.java`); 1,000 nodes without workers; a small batch beside a real night; a small run's CPU; reading straight from a bucket.
+- A machine's room does not grow with the time that a call takes, so a very large cluster can't keep its cores busy with small runs.
+- With a bucket, no node is preferred for a first check, though the one that took the upload has it in its cache.
+- The uses of `Peers.isLarge` are all still there. They guard the catalog's calls and the members' sessions, which 1,000 nodes without workers still have.

@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /** Runs attempts at jobs, and tells the catalog as each begins, makes progress and ends. */
 public final class JobExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(JobExecutor.class);
-  private static final Duration KEEP_RESULT = Duration.ofSeconds(30);
+  private static final Duration FOR_A_SAVE = Duration.ofSeconds(30);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(8);
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration SMALL_CHECK = Duration.ofMillis(300);
   private static final int CLAIM_TRIES = 3;
@@ -285,16 +286,26 @@ public final class JobExecutor {
   /** Keeps trying for a while, since a result is worth keeping through an election. */
   private void publish(JobAttempt attempt, Report report) throws IOException, InterruptedException {
     long start = clock.nanoTime();
+    boolean wasComputing = attempt.isComputing();
+    Duration patience = wasComputing ? FOR_A_SAVE : results.patience();
     while (true) {
       try {
         results.deliver(attempt.record(), report, attempt.unrecordedValidation().orElse(null));
         attempt.validationIsRecorded();
         return;
       } catch (IOException e) {
-        if (clock.hasElapsed(KEEP_RESULT, start)) {
+        // A later report has all that one of an attempt which has since ended had.
+        boolean isOutdated = wasComputing && !attempt.isComputing();
+        if (isOutdated
+            || clock.hasElapsed(attempt.job().hasEnded() ? LONGEST_PAUSE : patience, start)) {
           throw e;
         }
-        clock.sleep(PAUSE);
+        clock.sleep(
+            Duration.ofMillis(
+                Math.clamp(
+                    clock.since(start).toMillis() / 4,
+                    PAUSE.toMillis(),
+                    LONGEST_PAUSE.toMillis())));
       }
     }
   }

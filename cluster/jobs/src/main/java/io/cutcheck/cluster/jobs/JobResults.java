@@ -4,10 +4,14 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.query.Report;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 
 /** Where a job's verdicts go: into the store and the catalog, or from a worker to a node. */
 public interface JobResults {
+  /** For how long a finished result is worth offering again, before its job goes back. */
+  Duration patience();
+
   /** The verdicts so far. One that failed, and has been asked for again, is {@code running}. */
   Optional<Report> stored(CheckRow check) throws IOException;
 

@@ -26,6 +26,7 @@ import io.cutcheck.query.Verdict;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,12 @@ public final class VerdictPublisher implements JobResults {
         Counter.builder("cutcheck.alarms")
             .description("checks that have disagreed, and receipts that the catalog lacks")
             .register(metrics);
+  }
+
+  /** It outlasts an election. Another node may reach the replicas that this one does not. */
+  @Override
+  public Duration patience() {
+    return Duration.ofSeconds(30);
   }
 
   @Override
@@ -99,6 +106,17 @@ public final class VerdictPublisher implements JobResults {
         catalog.execute(new Validate(validation));
       }
       publish(before.id(), result);
+    }
+  }
+
+  /** As {@link #deliver}, for a job that has only just been read. */
+  public void deliverTo(JobRecord job, Report result, Validation validation)
+      throws IOException, InterruptedException {
+    if (validation != null || job.hasSmallLogs()) {
+      deliver(job, result, validation);
+    } else if (withNews(job.check(), result).orElse(null) instanceof Report news
+        && !record(job, news, null)) {
+      publish(job.id(), result);
     }
   }
 

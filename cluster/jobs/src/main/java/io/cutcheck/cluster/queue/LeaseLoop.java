@@ -29,11 +29,12 @@ public final class LeaseLoop {
   private static final Duration WHILE_UNFIT = Duration.ofMillis(200);
 
   /** A call that fails so much after its time can be made by another way before its leases end. */
-  private static final Duration LEAST_GRACE = Duration.ofMillis(600);
+  private static final int GRACE_IN_TENTHS = 13;
 
   private static final int MOST_GRACES = 8;
   private static final Duration SLOW_AFTER_LATE = Duration.ofSeconds(10);
-  private static final Duration OUT_OF_TOUCH_AFTER = Duration.ofSeconds(10);
+  private static final Duration OUT_OF_TOUCH_AFTER = Duration.ofSeconds(8);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
   private static final int MOST_OPEN = 2;
   private static final int IDLE_PERIODS = 4;
 
@@ -87,6 +88,11 @@ public final class LeaseLoop {
     tasks.repeat("calling the queue", BETWEEN_CALLS, () -> callWhenDue(offer));
   }
 
+  /** How often the leader wants to hear of a busy machine. It grows with the cluster. */
+  public Duration period() {
+    return Duration.ofMillis(everyMillis);
+  }
+
   /** What it holds or offers has changed. */
   public void callSoon() {
     hasNews.set(true);
@@ -95,7 +101,8 @@ public final class LeaseLoop {
 
   /** Whether no leader has answered for longer than an election takes. */
   public boolean hasLostTouch() {
-    return clock.hasElapsed(OUT_OF_TOUCH_AFTER, answeredAtNanos);
+    return clock.hasElapsed(
+        OUT_OF_TOUCH_AFTER.plusMillis(IDLE_PERIODS * everyMillis), answeredAtNanos);
   }
 
   /** Waits a moment for the leader to hear how things stand now. */
@@ -146,7 +153,9 @@ public final class LeaseLoop {
             held,
             searches.needs(),
             holder.usualSmallJob().toMillis(),
-            everyMillis * (held.isEmpty() ? IDLE_PERIODS : 1));
+            held.isEmpty()
+                ? Math.min(IDLE_PERIODS * everyMillis, LONGEST_WAIT.toMillis())
+                : everyMillis);
     tasks.once("a call to the queue", () -> send(call));
   }
 
@@ -160,7 +169,11 @@ public final class LeaseLoop {
 
   private void send(WorkCall call) throws InterruptedException {
     try {
-      Duration grace = LEAST_GRACE.multipliedBy(Math.min(1 + failures.get(), MOST_GRACES));
+      Duration grace =
+          period()
+              .multipliedBy(GRACE_IN_TENTHS)
+              .dividedBy(10)
+              .multipliedBy(Math.min(1 + failures.get(), MOST_GRACES));
       Grant grant = queue.exchange(call, grace.plusMillis(call.waitMillis()));
       grant.ended().forEach(job -> holder.end(job.check(), job.since()));
       grant.begin().forEach(leased -> holder.accept(leased.job(), leased.inDoubt()));

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -47,8 +48,7 @@ final class LeaseQueue {
   private static final long RETURN_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
   private static final int FREE_RETURNS = 3;
   private static final int MOST_RETURN_PAUSES = 20;
-  private static final Duration LEAST_PERIOD = Duration.ofMillis(500);
-  private static final Duration LONGEST_PERIOD = Duration.ofSeconds(2);
+
   private static final int LEAST_REACH = 8;
   private static final int MOST_REACH = 2048;
   private static final int MOST_REMEMBERED_RUNS = 1024;
@@ -74,16 +74,19 @@ final class LeaseQueue {
   private final Set<Taker> justHeard = new LinkedHashSet<>();
   private final Set<Taker> withNews = new LinkedHashSet<>();
   private final long startPosition;
+  private final IntSupplier members;
   private Long firstGrantAtNanos;
   private long mostMemoryBytes;
   private long leases;
   private long now;
-  private long hearsUntilNanos = QUIET_NANOS;
+  private long hearsUntilNanos;
 
   /**
    * @param startPosition jobs up to this block are older than the term
    */
-  LeaseQueue(long startPosition) {
+  LeaseQueue(long startPosition, IntSupplier members) {
+    this.members = members;
+    hearsUntilNanos = quietNanos();
     this.startPosition = startPosition;
     for (JobOrigin origin : JobOrigin.values()) {
       lines.put(origin, new FairLines());
@@ -103,10 +106,12 @@ final class LeaseQueue {
     return now < hearsUntilNanos;
   }
 
-  /** How often a busy machine is to call, so that all together make a thousand calls a second. */
   Duration period() {
-    return Duration.ofMillis(
-        Math.clamp(takers.all().size(), LEAST_PERIOD.toMillis(), LONGEST_PERIOD.toMillis()));
+    return QueuePace.period(members.getAsInt(), takers.all().size());
+  }
+
+  private long quietNanos() {
+    return Math.max(QUIET_NANOS, QueuePace.oneWay(members.getAsInt()).multipliedBy(2).toNanos());
   }
 
   /** A job that needs more than this, and more than any worker has, is for anybody. */
@@ -204,7 +209,7 @@ final class LeaseQueue {
       return false;
     }
     if (taker.lastCall == 0 && isHearing()) {
-      hearsUntilNanos = Math.min(now + QUIET_NANOS, LONGEST_HEARING_NANOS);
+      hearsUntilNanos = Math.min(now + quietNanos(), LONGEST_HEARING_NANOS + quietNanos());
     }
     taker.lastCall = call.number();
     taker.silentAtNanos = now + period().multipliedBy(2).plusMillis(call.waitMillis()).toNanos();
@@ -311,9 +316,11 @@ final class LeaseQueue {
   /** A machine that has yet to compute the job is told at once to leave it. */
   private void rescue(OpenJob job, Taker idle) {
     Lease old = job.leases.getFirst();
-    grant(job, idle);
     if (old.phase == Phase.STUCK || old.phase == Phase.PAUSED) {
+      grant(job, idle);
       revoke(old);
+    } else if (!takers.areManySlow()) {
+      grant(job, idle);
     }
   }
 
@@ -354,7 +361,7 @@ final class LeaseQueue {
 
   /** A node holds three runs in as many as there are nodes, so it has a few among so many. */
   int reach() {
-    return Math.clamp(2L * takers.all().size(), LEAST_REACH, MOST_REACH);
+    return Math.clamp(takers.sparesNodes() ? 0 : 2L * members.getAsInt(), LEAST_REACH, MOST_REACH);
   }
 
   /** They go first, or the few machines that they fit would always be full of other jobs. */

@@ -18,6 +18,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class QueueDesk {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(2);
 
   private static final Duration FOR_A_VIEW = Duration.ofSeconds(1);
+  private static final int TAKERS_A_MILLISECOND = 10;
   private static final int MOST_WAITING = 50_000;
 
   /**
@@ -57,10 +59,11 @@ final class QueueDesk {
   /**
    * @param cost that of a trace of so many bytes
    */
-  QueueDesk(Catalog catalog, LongUnaryOperator cost, Clock clock) throws Unavailable {
+  QueueDesk(Catalog catalog, LongUnaryOperator cost, IntSupplier members, Clock clock)
+      throws Unavailable {
     this.catalog = catalog;
     this.clock = clock;
-    queue = new LeaseQueue(catalog.barrier());
+    queue = new LeaseQueue(catalog.barrier(), members);
     reader = new QueueReader(catalog, queue, cost, clock);
     tickedAtNanos = clock.nanoTime();
   }
@@ -117,8 +120,9 @@ final class QueueDesk {
     try (Catalog.Watch _ = catalog.watch(CheckTable.JOBS.key(), onChange)) {
       while (leads.getAsBoolean()) {
         woken.drainPermits();
+        long start = clock.nanoTime();
         round();
-        clock.sleep(BETWEEN_ROUNDS);
+        clock.sleep(rest(clock.since(start)));
         if (!reader.isDue() && queue.unsure().isEmpty()) {
           clock.await(TICK, woken::tryAcquire);
         }
@@ -128,6 +132,12 @@ final class QueueDesk {
       refuseInbox();
       parked.values().forEach(pending -> pending.reply.accept(null));
     }
+  }
+
+  /** The catalog's commands share the leader's core, and keep at least half of it. */
+  private Duration rest(Duration worked) {
+    long millis = Math.max(worked.toMillis(), queue.takers().all().size() / TAKERS_A_MILLISECOND);
+    return Duration.ofMillis(Math.clamp(millis, BETWEEN_ROUNDS.toMillis(), TICK.toMillis()));
   }
 
   private void refuseInbox() {

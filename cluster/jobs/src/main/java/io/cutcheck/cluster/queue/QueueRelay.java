@@ -15,6 +15,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -83,7 +84,7 @@ public final class QueueRelay implements WorkQueue {
     Optional<Object> term = route.term();
     if (term.isPresent()) {
       try {
-        desk = new QueueDesk(catalog, cost, clock);
+        desk = new QueueDesk(catalog, cost, () -> peers.all().size(), clock);
         desk.serve(() -> route.term().equals(term));
       } finally {
         desk = null;
@@ -100,8 +101,11 @@ public final class QueueRelay implements WorkQueue {
       if (old != null) {
         old.close();
       }
-    } else if (old != null) {
-      old.sendIfDue();
+    } else if (old != null
+        && old.sendIfDue(route.isKeeper()) instanceof Duration early
+        && early.isPositive()) {
+      clock.sleep(Collections.min(List.of(early, LOOK_EVERY)));
+      return;
     }
     clock.await(LOOK_EVERY, woken::tryAcquire);
   }
@@ -178,6 +182,6 @@ public final class QueueRelay implements WorkQueue {
     for (WorkCall call : calls.calls()) {
       submit(call, grant -> box.add(new QueueUplink.Reply(call.id(), grant)));
     }
-    return CatalogCodec.write(box.take(clock));
+    return CatalogCodec.write(box.take(QueuePace.poll(peers.all().size()), clock));
   }
 }

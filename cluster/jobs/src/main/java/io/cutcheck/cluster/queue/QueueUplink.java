@@ -16,14 +16,16 @@ import java.util.function.Consumer;
 
 /**
  * Carries calls to one node that is nearer to the leader, many to a request. Each request brings
- * back whatever answers are ready, so that one is always open while any call is.
+ * back whatever answers are ready, so another follows while any call is open. Requests keep to the
+ * {@link QueuePace}, but for a few after a rest.
  */
 final class QueueUplink {
   static final String PATH = "/peer/queue/calls";
 
-  private static final Duration SILENCE = Duration.ofSeconds(6);
-  private static final Duration GIVES_UP_AFTER = Duration.ofSeconds(20);
+  private static final Duration GRACE = Duration.ofSeconds(5);
+  private static final Duration GIVES_UP_AFTER = Duration.ofMinutes(1);
   private static final int MOST_REQUESTS = 4;
+  private static final int AFTER_A_REST = 3;
 
   record Calls(String from, List<WorkCall> calls) {}
 
@@ -41,6 +43,10 @@ final class QueueUplink {
   private final List<WorkCall> unsent = new ArrayList<>();
   private final SequencedMap<String, Open> open = new LinkedHashMap<>();
   private int requests;
+
+  /** When the next request would be due if all so far had kept to the pace. */
+  private long dueAtNanos;
+
   private boolean closed;
 
   /**
@@ -51,6 +57,7 @@ final class QueueUplink {
     this.peers = peers;
     this.tasks = tasks;
     this.wake = wake;
+    dueAtNanos = tasks.clock().nanoTime();
   }
 
   String node() {
@@ -71,17 +78,26 @@ final class QueueUplink {
         && unsent.add(call);
   }
 
-  synchronized void sendIfDue() {
+  /** Returns how long the pace holds the next request back, or zero. */
+  synchronized Duration sendIfDue(boolean isKeeper) {
     while (!open.isEmpty()
         && tasks.clock().hasElapsed(GIVES_UP_AFTER, open.firstEntry().getValue().atNanos)) {
       open.pollFirstEntry();
     }
     if (!unsent.isEmpty() && requests < MOST_REQUESTS || !open.isEmpty() && requests == 0) {
+      long now = tasks.clock().nanoTime();
+      long pace = QueuePace.betweenRequests(peers.all().size(), open.size(), isKeeper).toNanos();
+      long early = dueAtNanos - now - (AFTER_A_REST - 1) * pace;
+      if (early > 0) {
+        return Duration.ofNanos(early);
+      }
+      dueAtNanos = now + Math.max(0, dueAtNanos - now) + pace;
       var calls = new Calls(peers.self().id(), List.copyOf(unsent));
       unsent.clear();
       requests++;
       tasks.once("passing on calls to the queue", () -> send(calls));
     }
+    return Duration.ZERO;
   }
 
   private void send(Calls calls) throws IOException {
@@ -93,7 +109,7 @@ final class QueueUplink {
               peer,
               PATH,
               CatalogCodec.write(calls),
-              SILENCE,
+              QueuePace.poll(peers.all().size()).plus(GRACE),
               in -> CatalogCodec.MAPPER.readValue(in, Reply[].class))) {
         take(reply.call).ifPresent(it -> it.reply.accept(reply.grant));
       }

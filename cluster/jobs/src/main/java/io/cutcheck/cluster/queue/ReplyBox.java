@@ -9,7 +9,7 @@ import java.util.concurrent.Semaphore;
 
 /** The answers that wait for one {@link QueueUplink}. Its oldest request takes them. */
 final class ReplyBox {
-  private static final Duration LONGEST_WAIT = Duration.ofMillis(2500);
+
   private static final int MOST_WAITING = 2;
   private static final int MOST_REPLIES = 20_000;
 
@@ -27,7 +27,7 @@ final class ReplyBox {
   }
 
   /** Returns once there are any, or after a while. */
-  List<QueueUplink.Reply> take(Clock clock) throws InterruptedException {
+  List<QueueUplink.Reply> take(Duration limit, Clock clock) throws InterruptedException {
     var woken = new Semaphore(0);
     synchronized (this) {
       waiting.add(woken);
@@ -38,7 +38,7 @@ final class ReplyBox {
       }
     }
     try {
-      clock.await(LONGEST_WAIT, woken::tryAcquire);
+      clock.await(limit, woken::tryAcquire);
     } catch (InterruptedException e) {
       leave(woken);
       throw e;

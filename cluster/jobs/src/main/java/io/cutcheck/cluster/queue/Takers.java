@@ -20,6 +20,9 @@ final class Takers {
   /** A replica is chosen though it has so many slots a core more than the idlest machine. */
   private static final int WORTH_A_TRANSFER = 8;
 
+  private static final int FEW = 4;
+  private static final int FEW_IN = 10;
+
   private static final Comparator<Taker> BEST_FIRST =
       Comparator.comparing((Taker it) -> it.capacity.slow())
           .thenComparingDouble(Taker::load)
@@ -30,6 +33,7 @@ final class Takers {
   private final Map<JobOrigin, NavigableSet<Taker>> withRoom = new EnumMap<>(JobOrigin.class);
   private long turns;
   private boolean sparesNodes;
+  private boolean areManySlow;
 
   Takers() {
     for (JobOrigin origin : JobOrigin.values()) {
@@ -77,11 +81,22 @@ final class Takers {
 
   /** Decides anew whether nodes take only the jobs that no worker can. */
   void reviewNodes() {
+    long slow = all().stream().filter(it -> it.capacity.slow()).count();
+    areManySlow = slow > Math.max(FEW, all().size() / FEW_IN);
     boolean spares = cores(false) > 0 && cores(false) >= WORKERS_SUFFICE_FROM * cores(true);
     if (spares != sparesNodes) {
       sparesNodes = spares;
       all().forEach(taker -> change(taker, () -> {}));
     }
+  }
+
+  boolean sparesNodes() {
+    return sparesNodes;
+  }
+
+  /** Then the cause is one that they share, and running their jobs twice would only add to it. */
+  boolean areManySlow() {
+    return areManySlow;
   }
 
   long cores(boolean ofNodes) {

@@ -28,11 +28,25 @@ import javax.net.ssl.SSLSocketFactory;
 /** A worker's calls to nodes. It keeps to one node of its own choice, until that fails. */
 final class NodeLink {
   private static final Duration CONNECTING = Duration.ofSeconds(2);
+
+  /**
+   * When the catalog is late all nodes are busy, and a crowd's handshakes would only add to that.
+   */
+  private static final Duration LEAVE_BUSY_EVERY = Duration.ofSeconds(1);
+
+  private static final int MOST_BUSY_ASKED = 2;
   private static final Duration SHUNNED = Duration.ofSeconds(10);
 
   /** The node works, and does not take this call. */
   static final class Refused extends IOException {
     Refused(String message) {
+      super(message);
+    }
+  }
+
+  /** The node works, and can't do it now. */
+  private static final class Busy extends IOException {
+    Busy(String message) {
       super(message);
     }
   }
@@ -49,6 +63,8 @@ final class NodeLink {
   private final SSLSocketFactory tls;
   private final Clock clock;
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private volatile List<URI> suggested = List.of();
+  private volatile long leftBusyAtNanos;
 
   NodeLink(WorkerSettings settings, BackgroundTasks tasks) {
     this.settings = settings;
@@ -57,6 +73,7 @@ final class NodeLink {
     servers = List.copyOf(shuffled);
     tls = settings.tls() == null ? null : settings.tls().getSocketFactory();
     clock = tasks.clock();
+    leftBusyAtNanos = clock.nanoTime() - LEAVE_BUSY_EVERY.toNanos();
   }
 
   /** These nodes and then its own. Those that have just failed come last, the longest ago first. */
@@ -64,12 +81,17 @@ final class NodeLink {
     long now = clock.nanoTime();
     failedAtNanos.values().removeIf(at -> now - at > SHUNNED.toNanos());
     Map<URI, Long> failed = Map.copyOf(failedAtNanos);
-    return Stream.concat(preferred.stream(), servers.stream())
+    return Stream.of(preferred, suggested, servers)
+        .flatMap(List::stream)
         .distinct()
         .sorted(
             Comparator.comparingLong(
                 node -> failed.containsKey(node) ? failed.get(node) - now : Long.MIN_VALUE))
         .toList();
+  }
+
+  void prefer(URI node) {
+    suggested = List.of(node);
   }
 
   int servers() {
@@ -80,11 +102,12 @@ final class NodeLink {
   <T> T callAny(List<URI> preferred, Request request, Transport.BodyReader<T> reader)
       throws IOException {
     Iterator<URI> nodes = order(preferred).stream().limit(preferred.size() + 3L).iterator();
-    while (true) {
+    for (int busy = 0; ; ) {
       try {
         return call(nodes.next(), request, reader);
       } catch (IOException e) {
-        if (!nodes.hasNext() || Thread.currentThread().isInterrupted()) {
+        busy += e instanceof Busy ? 1 : 0;
+        if (!nodes.hasNext() || busy == MOST_BUSY_ASKED || Thread.currentThread().isInterrupted()) {
           throw e;
         }
       }
@@ -94,6 +117,12 @@ final class NodeLink {
   <T> T call(URI node, Request request, Transport.BodyReader<T> reader) throws IOException {
     try {
       return exchange(node, request, reader);
+    } catch (Busy e) {
+      if (clock.hasElapsed(LEAVE_BUSY_EVERY, leftBusyAtNanos)) {
+        leftBusyAtNanos = clock.nanoTime();
+        failedAtNanos.put(node, leftBusyAtNanos);
+      }
+      throw e;
     } catch (Refused e) {
       if (request.pass == null) {
         failedAtNanos.put(node, clock.nanoTime());
@@ -133,7 +162,7 @@ final class NodeLink {
       String why = "HTTP " + status + detail(connection);
       throw status < 500
           ? new Refused(node + " refuses this worker: " + why)
-          : new IOException(why);
+          : new Busy(node + ": " + why);
     }
     try (InputStream in = connection.getInputStream()) {
       return reader.read(in);

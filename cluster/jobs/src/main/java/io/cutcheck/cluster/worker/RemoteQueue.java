@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
@@ -59,6 +60,7 @@ final class RemoteQueue implements WorkQueue {
       throw e;
     }
     answered(node);
+    Optional.ofNullable(answer.betterNode()).ifPresent(nodes::prefer);
     Iterator<WorkApi.Pass> each = answer.passes().iterator();
     for (Grant.Leased leased : answer.grant().begin()) {
       JobRecord job = leased.job();

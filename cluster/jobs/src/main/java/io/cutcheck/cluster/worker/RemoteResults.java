@@ -17,6 +17,12 @@ import java.util.Optional;
 record RemoteResults(NodeLink nodes, Passes passes) implements JobResults, CheckpointShelf {
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
+  /** It tries several nodes, so another worker would do no better. */
+  @Override
+  public Duration patience() {
+    return Duration.ofMinutes(5);
+  }
+
   @Override
   public Optional<Report> stored(CheckRow check) throws IOException {
     byte[] report = check.report() == null ? new byte[0] : call(check.id(), WorkApi.REPORT, null);

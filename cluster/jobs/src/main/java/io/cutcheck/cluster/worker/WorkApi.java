@@ -35,8 +35,9 @@ public final class WorkApi {
   /**
    * @param passes one for each job that the grant begins
    * @param help for the job whose search it asks to help with, or null
+   * @param betterNode one that the worker should rather call from now on, or null
    */
-  public record Granted(Grant grant, List<Pass> passes, Pass help) {}
+  public record Granted(Grant grant, List<Pass> passes, Pass help, URI betterNode) {}
 
   /**
    * @param validation or null

@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 
 /** Puts a worker's parts together. */
 public final class Worker implements AutoCloseable {
-  private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
+  private static final int PERIODS_A_SAVE = 10;
   private static final Duration SWEEP_EVERY = Duration.ofMillis(500);
   private static final Duration POLL = Duration.ofMillis(100);
 
@@ -69,7 +69,7 @@ public final class Worker implements AutoCloseable {
         new SearchService(settings.search(), options, results, scheduler, loader, places, tasks);
     executor =
         new JobExecutor(
-            catalog, results, searches::optionsFor, memory, () -> SAVE_EVERY, metrics, tasks);
+            catalog, results, searches::optionsFor, memory, this::saveEvery, metrics, tasks);
     dispatcher =
         new JobDispatcher(
             catalog,
@@ -97,6 +97,10 @@ public final class Worker implements AutoCloseable {
           passes.retain(job -> dispatcher.holds(job) || searches.helpsWith(job));
           logs.sweep();
         });
+  }
+
+  private Duration saveEvery() {
+    return leases.period().multipliedBy(PERIODS_A_SAVE);
   }
 
   public boolean isInTouch() {

@@ -32,7 +32,7 @@ class LeaseQueueTest {
 
   @Test
   void aLostAnswerLeasesNothingAndAnEndedJobIsTakenBack() {
-    var queue = new LeaseQueue(0);
+    var queue = new LeaseQueue(0, () -> 1);
     var claim = new JobClaim(JobOrigin.UPLOAD, "", 0, null, 0, 1);
     var job = new Ticket(new CheckId(1, "run", "suite@v1"), claim, 1, 1, 1, List.of());
     var capacity = new Capacity(Capacity.Kind.WORKER, 1, 1, false);

@@ -163,6 +163,11 @@ public final class CatalogService implements AutoCloseable {
       }
 
       @Override
+      public boolean isKeeper() {
+        return context.keepers().hasSelf();
+      }
+
+      @Override
       public Optional<String> next() {
         Optional<String> next =
             context.keepers().hasSelf()

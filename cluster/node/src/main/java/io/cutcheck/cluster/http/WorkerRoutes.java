@@ -18,6 +18,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.queue.Capacity;
 import io.cutcheck.cluster.queue.Grant;
+import io.cutcheck.cluster.queue.QueuePace;
 import io.cutcheck.cluster.queue.WorkCall;
 import io.cutcheck.cluster.search.Checksummed;
 import io.cutcheck.cluster.search.SearchHost;
@@ -28,6 +29,7 @@ import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.worker.WorkApi;
 import io.cutcheck.query.Report;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +43,7 @@ public final class WorkerRoutes {
   private static final int MOST_CALL_BYTES = 8 << 20;
   private static final int MOST_CORES = 4096;
   private static final int MOST_NAME_CHARACTERS = 300;
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
   private static final Duration GRACE = Duration.ofSeconds(5);
 
   private interface JobHandler {
@@ -125,14 +127,30 @@ public final class WorkerRoutes {
         || asked.waitMillis() > LONGEST_WAIT.toMillis()) {
       throw new IllegalArgumentException("its name, cores or wait are out of bounds");
     }
-    Grant grant = jobs.queue().exchange(asked, GRACE.plusMillis(asked.waitMillis()));
+    Grant grant =
+        jobs.queue()
+            .exchange(
+                asked,
+                GRACE
+                    .plusMillis(asked.waitMillis())
+                    .plus(QueuePace.oneWay(peers.all().size()).multipliedBy(2)));
     List<WorkApi.Pass> passes = grant.begin().stream().map(it -> passFor(it.job())).toList();
     call.reply(
         200,
         "application/json",
         CatalogCodec.write(
             new WorkApi.Granted(
-                grant, passes, grant.help() == null ? null : passFor(grant.help().job()))));
+                grant,
+                passes,
+                grant.help() == null ? null : passFor(grant.help().job()),
+                betterNodeFor(asked.worker()))));
+  }
+
+  /** A large cluster's keepers have no time for workers, and a draining node is about to go. */
+  private URI betterNodeFor(String worker) {
+    return peers.isWorker()
+        ? null
+        : Peers.rank(worker, peers.workers()).stream().findFirst().map(Member::url).orElse(null);
   }
 
   private WorkApi.Pass passFor(JobRecord job) {
@@ -186,7 +204,7 @@ public final class WorkerRoutes {
           || result.validation() != null && !scope.job().equals(result.validation().job())) {
         throw new IllegalArgumentException("the report is not of " + scope.job());
       }
-      jobs.verdicts().deliver(job, report, result.validation());
+      jobs.verdicts().deliverTo(job, report, result.validation());
     }
     reply(call, Optional.empty());
   }

@@ -9,4 +9,7 @@ public interface LeaderRoute {
 
   /** The node that is one step nearer to the leader, if this one knows of any. */
   Optional<String> next();
+
+  /** Whether that is the leader itself. */
+  boolean isKeeper();
 }

@@ -34,6 +34,11 @@ public final class SimulatedLeadership {
       }
 
       @Override
+      public boolean isKeeper() {
+        return true;
+      }
+
+      @Override
       public Optional<String> next() {
         return leader().filter(it -> !it.equals(node)).map(SimulatedNode::id);
       }
