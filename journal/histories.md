@@ -49,7 +49,33 @@ The three were added together, and not measured apart.
 Wrong guesses: that the operations around a stall would show a queue's failure, where the dequeue that does is 20,000 answers later; and that an item which nobody finds
 should be enqueued as late as possible, which can rule out a dequeue that finds the queue empty. The second went out with the last column's change.
 
+## Against Porcupine: the bars are missed
 
+Seconds from start to exit, three times in turn. Ours is `check` of the imported run, with reading and confirming; Porcupine reads rows of integers, and confirms nothing.
+
+| history | Porcupine | cutcheck | its import | the bar |
+| --- | --- | --- | --- | --- |
+| the 102 of etcd, in one command | 0.30 to 0.31 | 2.4 to 2.5 | | half of Porcupine's: missed |
+| a million operations, unique values, 1,000 keys | 1.9 to 2.1 | 6.3 to 6.8 | 7.4 | the same: missed |
+| 736,000, five values, 1,000 keys | 1.4 to 1.5 | 4.1 to 4.3 | 5.9 | the same: missed |
+| the same on one key, once | out of memory at 7 GB | 4.4 | 5.8 | |
+| 76,000, a tenth unknown, a stale read | no answer in 10 | 1.4 to 1.5 | 1.6 | 5: met |
+| list-append, a million transactions, strictly serializable | | 8.9 to 10.0 | 22.5 | 5: missed |
+
+The searches are not what costs. For the five values, starting and reading alone take 0.7 s, which is the bar. Of a profile's samples in the question, the two listings by join have 46%,
+the two orders of events 28%, the engine's search 9% and the checker's replay 11%. Column logs save 0.15 s. The 102 small runs are all cold code, at about 20 ms each.
+
+**etcd's Raft,** 100 seeds each, with values that repeat (`trials/histories/etcd.toml`). No sound run fails, and every verdict is confirmed in full.
+
+| bug | registers, by the timestamps | registers, in every schedule | a model, in every schedule | Porcupine, from an earlier trial |
+| --- | --- | --- | --- | --- |
+| a lost deletion | 32 | 37 | 64 | 64 |
+| a stale read | 16 | 57 | 57 | 27, with unique values |
+
+A lost deletion shows in its own answer, which has the value that is still there. As a write and a read, the read may come first; a model's step has both at once.
+
+**The register suite takes twice as long,** by one run each: 14.8 s against 7.2 on 200,000 operations of clients alone, and 11.7 against 5.6 on 400,000 events with servers. Each generator now
+asks whether a request is a retry, and there are seven for four.
 
 ## Where we differ from upstream
 
@@ -65,11 +91,17 @@ Three choices were needed to agree:
 We infer more than Elle does by default: that a write follows what its transaction read, and at the strong levels that a register's versions keep real time. Both follow from the level.
 `RandomTransactionsTest` holds all that against a search of the orders.
 
+## What the planted bugs showed
+
+The checker took any `invalid` on trust if the model calculates, since it can't rule out an overflow. A bug planted in the engine's test of a call against its answer got through that way.
+It now trusts only the error that says so. Of 569 bugs planted in the checker's new and changed classes, none escaped.
+
 ## Next
 
 - The bars above. The profile is flat, so the way is one pass that lists all the generators over `events` together, columns in the checker in the place of an object for each operation,
-  and the checker's listing beside the engine's search. Keys are searched on one thread, since that is under a tenth of the time.
+  and the checker's listing beside the engine's search. Keys are searched on one thread, since that is a tenth of the time.
+- The register suite should find its retries once.
 - The importer holds the whole history as objects, and writes JSON. It should stream, and write column logs.
-- The checker has none of the engine's three shortcuts, so a failure among 30 or more concurrent operations can be found and not confirmed. It is then `incomplete`.
+- The checker has none of the engine's three shortcuts, so it has most of the time where many operations are concurrent: a stale read among 30 clients took 24 s, and among 50 had no answer in 25.
 - A model has no anchors, and so its failure costs all the orders before it.
 - Queues that are not first in, first out; `set-full`; Elle's other models; G-single in a large history.
