@@ -118,6 +118,15 @@ class PageCallsTest {
             .get("verdicts");
     assertThat(verdicts.at("/0/status").asText()).isEqualTo("held");
     assertThat(verdicts.at("/1/value").asText()).isEqualTo("0");
+    String expanded =
+        "finally len(proc(\\\"a\\\").m) where derive \\\"m\\\" (0: 0) put ((seq(e), 1) for n in"
+            + " receives(e))";
+    assertThat(
+            api.post("/v1/runs/leases/queries?wait=60", "{\"query\":\"" + expanded + "\"}")
+                .json()
+                .path("status")
+                .asText())
+        .isEqualTo("measured");
     for (String view : List.of("diagram?name=many", "diagram?name=all", "diagnosis?name=many")) {
       api.get("/v1/runs/leases/checks/derived/" + view).is(200);
     }

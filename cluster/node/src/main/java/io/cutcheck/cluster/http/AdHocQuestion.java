@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.cutcheck.check.CheckOptions;
@@ -99,7 +100,7 @@ record AdHocQuestion(Question question, String toml) {
       table.remove("budget");
     }
     table.remove("unset");
-    if (!asked.unset().isEmpty()) {
+    if (!keys.getOrDefault("unset", MissingNode.getInstance()).isEmpty()) {
       var unset = new TreeMap<String, JsonNode>();
       keys.get("unset").forEachEntry(unset::put);
       table.put("unset", unset);
