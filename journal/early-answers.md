@@ -55,3 +55,7 @@ Parsing had spaced uploads out. Without it, 20 simulated full-size uploads to fo
 | and four times the patience while others wait | under 120 |
 
 A node's own sync used to come before any peer was asked. Now it gets 250 ms, and 5 ms a MB. After that the peers fetch the scratch file, and the own copy is one of three like any other.
+
+## Next
+
+- A run that comes in two encodings is matched by comparing events with the stored run. If that has expired, it counts twice. A digest of events, not of bytes, would close this.

@@ -64,7 +64,8 @@ public record NodeServices(
     var proofs = new ProofService(jobs.suites(), jobs.verdicts(), onDemand);
     return new NodeServices(
         jobs,
-        new UploadIntake(pipeline, jobs.stages(), metrics),
+        new UploadIntake(
+            pipeline, () -> jobs.dispatcher().waitingSmallCost() > 0, jobs.stages(), metrics),
         new ReportReader(catalog, jobs, proofs),
         new OnDemandViews(onDemand));
   }

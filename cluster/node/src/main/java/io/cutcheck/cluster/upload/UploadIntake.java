@@ -49,7 +49,12 @@ public final class UploadIntake {
   private final MeterProvider<Counter> outcomes;
   private final AtomicInteger open = new AtomicInteger();
 
-  public UploadIntake(UploadPipeline alone, StageTimes stages, MeterRegistry metrics) {
+  /**
+   * @param hasBacklog whether small runs wait for a core here. It then costs the next ones nothing
+   *     to wait for company
+   */
+  public UploadIntake(
+      UploadPipeline alone, BooleanSupplier hasBacklog, StageTimes stages, MeterRegistry metrics) {
     this.alone = alone;
     this.stages = stages;
     UploadRecorder recorder = alone.recorder();
@@ -58,7 +63,7 @@ public final class UploadIntake {
     packs = new PackPipeline(alone.inspector(), recorder);
     refusals = new BatchRefusals(recorder.catalog(), tasks.clock());
     groups =
-        new GroupCommit<>(tasks, GROUP, () -> false, uploads -> take(uploads, isBurst(uploads)));
+        new GroupCommit<>(tasks, GROUP, hasBacklog, uploads -> take(uploads, isBurst(uploads)));
     outcomes =
         Counter.builder("cutcheck.uploads")
             .description("uploads that clients have sent to this node, by their outcome")
