@@ -54,7 +54,7 @@ class NamedTokensTest {
       boolean reads =
           "GET".equals(method)
               ? !path.endsWith("/sources")
-              : (method + " " + path).matches("POST .*/(queries|plans|reports)|PUT .*/gate");
+              : (method + " " + path).matches("POST .*/(queries|plans|rows|reports)|PUT .*/gate");
       return reads ? "read" : "write";
     }
 
