@@ -77,9 +77,6 @@ Steps of both opinions for each event of the run, on the five suites above. The 
 
 Over the five suites the checker takes 348 M steps and the engine 160 M.
 
-## Next, in order
+## Next
 
-1. Strict serializability on a million transactions is still `incomplete`. By a count on paper, its graph has about 13 million edges, most of them the copy of the run's order with its ticks, and `GENERATED_ROWS` allows 12.6 million. That was not confirmed by a run. The cure would be to walk the order in place, and not to copy it.
-2. Order one key's rows once. "Two holders of a lock" and `two_leases_one_worker` pair the rows of a key. Sort them by rank, and show that each ends before the next begins; then no two share a cut. Not begun.
-3. The checker's zones, which cost up to eight times the engine's steps above.
-4. Running aggregates for each key of a map, and for the states after a given one.
+[Bands and turns](bands-and-turns.md) has what followed, and what is left. Running aggregates for each key of a map, and for the states after a given one, are not begun.

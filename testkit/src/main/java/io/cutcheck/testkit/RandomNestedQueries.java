@@ -179,8 +179,8 @@ public final class RandomNestedQueries {
   public String nothingBetween() {
     String value = random.of("ts(#)", "seq(#)", "#.x + seq(#)");
     boolean rises = random.chance(.5);
-    String pairs =
-        "%s %s %s and not any(%s and %s %s %s and %s %s %s for g in events) for e in events if %s for f in events"
+    String conditions =
+        "%s %s %s and not any(%s and %s %s %s and %s %s %s for g in events)"
             .formatted(
                 value.replace("#", "f"),
                 rises ? ">" : "<=",
@@ -191,11 +191,13 @@ public final class RandomNestedQueries {
                 value.replace("#", "e"),
                 value.replace("#", "g"),
                 rises ? random.of("<", "<=") : random.of(">", ">="),
-                value.replace("#", "f"),
-                test("e"));
-    return random.chance(.6)
-        ? "ended and count(%s) %% 2 == 0".formatted(pairs)
-        : "any(%s and %s)".formatted(rare("e", "f"), pairs);
+                value.replace("#", "f"));
+    String loops =
+        "for e in events if seq(e) %% 20 == %d for f in events if seq(f) %% 2 == 0"
+            .formatted(random.between(0, 19));
+    return random.chance(.8)
+        ? "ended and count(true %s and %s) %% 2 == 0".formatted(loops, conditions)
+        : "any(%s and %s %s)".formatted(rare("e", "f"), conditions, loops);
   }
 
   /** An aggregate over pairs that is compared with an outer value, as in a percentile. */

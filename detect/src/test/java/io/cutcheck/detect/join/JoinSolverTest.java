@@ -110,8 +110,8 @@ class JoinSolverTest {
   @Test
   void agreesWithBruteForceOnNothingBetween() {
     compare(
-        RUNS / 100,
-        seed -> RandomRuns.withHistory(seed, 2, 80),
+        RUNS / 200,
+        seed -> RandomRuns.withHistory(seed, 2, 200),
         seed -> asPossibly(new RandomNestedQueries(seed)::nothingBetween));
   }
 

@@ -149,8 +149,8 @@ class JoinCheckerTest {
   @Test
   void looksNoFurtherThanTheNearestMember() {
     forShape(
-        RUNS / 50,
-        seed -> RandomRuns.withHistory(seed, 2, 64),
+        RUNS / 75,
+        seed -> RandomRuns.withHistory(seed, 2, 160),
         RandomNestedQueries::nothingBetween);
   }
 
