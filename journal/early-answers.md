@@ -56,6 +56,44 @@ Parsing had spaced uploads out. Without it, 20 simulated full-size uploads to fo
 
 A node's own sync used to come before any peer was asked. Now it gets 250 ms, and 5 ms a MB. After that the peers fetch the scratch file, and the own copy is one of three like any other.
 
+## Measurements
+
+All on three one-core nodes of a shared machine with 32 cores, whose load was 35 to 136. Every verdict was held against its planted truth, and none was wrong or missing. **Each figure is from one or two runs.**
+
+**Overload,** with runs of 3,000 to 50,000 events that are sent one by one, with `Prefer`, at a set rate for 12 to 20 s. Capacity is what a closed loop decided just before.
+
+| | capacity, runs a second | decided at twice that | at five times | slowest 202 |
+| --- | --- | --- | --- | --- |
+| each upload stored at once | 52 | 29 (55%) | 31 (60%) | 0.5 s |
+| small uploads wait up to 250 ms for company while jobs wait | 55 | 48 (88%) | 41 (74%) | 0.6 s |
+
+The goal is 90%. No upload was refused. The second row had a much busier machine, and its capacity is probably too low, which flatters the shares: once the uploads stopped, the backlog drained at 70 to 80 a second. What is lost is the cost of taking five times as many uploads on the same cores.
+I had first dropped that wait, guessing that groups would form by themselves while one is under way. They were too small to be packed.
+
+**A follower whose syncs take 2 s,** at 70% load: the slowest 1% of verdicts went from 0.5 to 6.7 s, against a goal of 5 s more. Every upload that took over 1.5 s had been sent to that node, mostly in the first 13 s, during which its ZooKeeper server fell out of the ensemble.
+
+**A small run's CPU,** by `bench/farm.py --runs 3000 submit put` on cold nodes, in turns, before the wait for company came back. Compiling is most of it, so this says little about the 8 and 19 ms of a warm night.
+
+| ms a run | before the queue | now |
+| --- | --- | --- |
+| `submit` | 59.9, 53.1 | 60.5, 61.0 |
+| plain `PUT` | 34.3, 30.0 | 30.2, 34.5 |
+
+**Passes over a tar** on the nodes that store it, counted in the code:
+
+| | before | now | floor |
+| --- | --- | --- | --- |
+| SHA-256 | 3 | 3, each as the bytes arrive | 3 |
+| read from a file | 8, with the parse | 5: two sends, three read-backs | 3 |
+| its job, on a replica | in those | one more hash and three reads; one read for a worker | 1 read |
+
+With three workers, 24 runs of 20 MB wrote 3.01 times their size. On real machines an earlier state had written 5.7 times: a reader or a repair on the third replica fetched the run again while its copy was on the way.
+Reads from files and sockets were 10 and 13 times the size, where the count above gives 9; the rest is not explained.
+
 ## Next
 
+- Measure a small run's CPU on warm nodes, overload with full-size runs, and a storing node's CPU for each byte.
+- A plain `PUT` could go ahead of uploads that nobody waits for, within its batch's line.
+- The audit's clients send no `Prefer`, but for `submit`. The model of `audit race` does not know that a rejected upload fixes its batch's suite.
+- Send the second and third copy from the buffers as they arrive, which would save two reads.
 - A run that comes in two encodings is matched by comparing events with the stored run. If that has expired, it counts twice. A digest of events, not of bytes, would close this.
