@@ -23,7 +23,7 @@ public final class Maximiser {
   /** The bound where there is no solution. */
   public static final long INFEASIBLE = Long.MIN_VALUE;
 
-  private static final long STEPS_FOR_SHRINKING = 30_000;
+  private static final long STEPS_FOR_SHRINKING = 200_000;
   private static final long FIRST_TURN = 200_000;
   private static final int FEW_WEIGHTS = 4;
   private static final int CONFLICTS_FOR_SHRINKING = 30;
