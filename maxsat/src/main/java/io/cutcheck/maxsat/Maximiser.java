@@ -26,6 +26,10 @@ public final class Maximiser {
   private static final long STEPS_FOR_SHRINKING = 200_000;
   private static final long FIRST_TURN = 200_000;
   private static final int FEW_WEIGHTS = 4;
+
+  /** Members that weigh no more on average are as good as a count. */
+  private static final int LIGHT = 4;
+
   private static final int CONFLICTS_FOR_SHRINKING = 30;
 
   /**
@@ -97,7 +101,9 @@ public final class Maximiser {
         covered += weights[place];
       }
     }
-    boolean isUneven = new LongOpenHashSet(weights).size() > FEW_WEIGHTS;
+    boolean isUneven =
+        instance.objective().total() / LIGHT > weights.length
+            && new LongOpenHashSet(weights).size() > FEW_WEIGHTS;
     var cover = new CliqueCover(exclusions, weights);
     for (CliqueCover.Group group :
         cover.of(possible.toIntArray(), wanted - (bound - covered), isUneven ? 0 : steps / 4)) {

@@ -24,7 +24,7 @@ public final class EngineLimits {
    * The default budget has so many more steps for windows and their check, but no more than so many
    * for each event.
    */
-  public static final long DEFAULT_WINDOW_STEPS = 15_000_000_000L;
+  public static final long DEFAULT_WINDOW_STEPS = 24_000_000_000L;
 
   public static final long DEFAULT_WINDOW_STEPS_PER_EVENT = 125_000;
 

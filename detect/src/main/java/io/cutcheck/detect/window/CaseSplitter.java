@@ -16,9 +16,15 @@ record CaseSplitter(Circuit circuit) {
   private static final int FEW_PRODUCTS = 8;
   private static final int MOST_CASES = 4096;
 
+  /** If all but this share of the weight is wanted, a few cores are cheaper than the cases. */
+  private static final int SPARE_SHARE = 8;
+
   /** The sum has the same value at every cut. It stays as it is if it would get too long. */
-  LiteralSum split(LiteralSum sum) {
+  LiteralSum split(LiteralSum sum, long level) {
     Instance.Weighted members = sum.positive();
+    if (Math.subtractExact(level, sum.least()) > members.total() - members.total() / SPARE_SHARE) {
+      return sum;
+    }
     IntList[] alternatives = new IntList[members.literals().length];
     for (int at = 0, count = alternatives.length; at < alternatives.length; at++) {
       alternatives[at] = alternativesOf(members.literals()[at]);

@@ -64,7 +64,7 @@ final class WindowEncoding {
     demands.forEach(it -> circuit.require(encoder.atLeast(it.function, it.level)));
     var objective = new LiteralSum();
     encoder.add(widest.function, 1, Circuit.TRUE, objective);
-    objective = new CaseSplitter(circuit).split(objective);
+    objective = new CaseSplitter(circuit).split(objective, widest.level);
     events.requireOrder();
     isOfWholeFunction = widest.function == function;
     least = objective.least();

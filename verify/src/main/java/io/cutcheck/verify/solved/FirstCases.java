@@ -13,6 +13,7 @@ final class FirstCases {
   private static final int FEW_CONJUNCTS = 3;
   private static final int FEW_COMBINATIONS = 8;
   private static final int MOST_MEMBERS = 4096;
+  private static final int SPARE_PART = 8;
 
   private final Gates gates;
 
@@ -20,9 +21,14 @@ final class FirstCases {
     this.gates = gates;
   }
 
-  static WeightedLiterals of(WeightedLiterals sum, Gates gates) {
-    var splitter = new FirstCases(gates);
+  /** A sum that must nearly all be true to reach the level is refuted sooner as it is. */
+  static WeightedLiterals of(WeightedLiterals sum, long level, Gates gates) {
     Instance.Weighted members = sum.literals();
+    long spare = Math.subtractExact(members.total(), Math.subtractExact(level, sum.constant()));
+    if (spare < members.total() / SPARE_PART) {
+      return sum;
+    }
+    var splitter = new FirstCases(gates);
     var result = new WeightedLiterals();
     result.add(Gates.TRUE, sum.constant());
     int room = MOST_MEMBERS - members.literals().length;
