@@ -25,45 +25,88 @@ A prototype decided 35 of 43 such questions by halving the run into windows of t
 
 **The tiling needs no check.** The checker splits into the cuts with an event and those without it. That covers all cuts for any list of events, so there is no chain to validate and no gap to miss.
 
-**Windows come after the search, with steps of their own.** So all that 3.1 decided is decided as before, and no checksum of `EngineNameTest` moved. The price is that the rules and the search first spend their steps in vain,
-and that a question which stays open costs up to 17 budgets. For the same reason this is no line of `RuleTable`: a rule there runs before the search, on the planning meter, which no budget raises.
+**One budget.** At first the windows came after the search, with up to 16 budgets of their own. That broke the promise that `budget` bounds all work.
 
-**Rounds of four windows share one best value.** A `WindowTask` depends only on the run, the question, the window, that value and an effort. Results are merged in a fixed order. Nothing spreads them yet.
+| option | why not, or why |
+| --- | --- |
+| call the windows' steps free, since they grow with the run | `budget = 0` could then take minutes |
+| one large default for all methods | every question that a search, a graph or the checker leaves open would cost 25 times as much |
+| stop a search whose pace is hopeless | changes what a stated budget means, for every method |
+| a stated budget bounds all; the default has more steps that only windows can use | chosen. The price: stating 1,000,000,000 is no longer the same as stating nothing, for a `possibly` or a peak |
 
-**An open peak starts from a schedule.** The best cut of the order's own schedule is found by halving its ranks under interval bounds. That has free steps, so it happens at any budget and on any run that can be written out.
+The engine gets 40%, since the check costs 0.3 to 1.2 times as much. The dearest decided peaks took the engine 5,200 and 6,300 million steps, so the default is 24,000 million. I tried 15,000 million, which lost one of them.
+Nothing that was open at 6,400 million closed at 16,000 million in the earlier code. On at most 20 processes the search still goes first: it covers those, and 3.1's witnesses stay.
+
+**Writing out by stretches.** `Binder.within` and `Grounding.within` clip each read to a box, and list only the messages that can be in flight there. One stretch is written out first, as a price. The whole run is tried within that price for all of it,
+and otherwise pieces are. Always writing by stretches would be one mechanism less, but a loop over all keys is paid again for each. This decided `crossing` and `blocked_clients`, which had no upper bound.
+
+**A turn is a stretch.** Turns are booked in the order in which they were handed out, and how many are out depends only on the ledger: one, and one more for every four turns since the best value last rose.
+Rounds with a barrier leave machines idle, and throwing away turns that began with an older best value would have about doubled the work on threads (by estimate). A checkpoint serves any budget that would have come as far.
+Each helper writes the question out by itself, and the checker has one thread, so many machines gain little more than a half.
+
+**An open peak is no worse than a schedule.** That is followed last, unless there is a tolerance, since the solver's cuts nearly always pass it.
+
+## Speed
+
+Steps are the engine's and the checker's, in millions. A solver's step was priced at 8 in the first two columns and at 12 after, because it took longer than a step should. The machine's load was 35 to 55, so trust the steps more than the seconds.
+
+| question | before | probes in parallel, flat order, no vain climb | and larger windows | and cases |
+| --- | --- | --- | --- | --- |
+| block store: disks in use | 2,940 + 1,000 | 680 + 630 | 610 + 630 | 540 + 440 |
+| tenants writing | 1,880 + 1,180 | 570 + 660 | 250 + 240 | 460 + 480 |
+| blocks really short | 5,560 + 200 | 1,900 + 200 | 530 + 460 | 920 + 920 |
+| yardstick: busy with no mail | 2,950 + 2,120 | 1,610 + 2,510 | 1,700 + 1,010 | 1,750 + 1,760 |
+| handover: stale tunnels | 4,670 + 3,260 | | | 610 + 480 |
+
+- **The climb** was 15% to 81% of a peak's time. Counts over many processes now skip it (`WideCounts`).
+- **Probes in parallel** give each literal a bit for each member. The checker finds the exclusions once and hands them to the solver, so no clique is replayed. Most windows then need no clause learning at all.
+- **Larger windows.** A window of 1.5 ticks' events visits each event three to five times. Their size now grows while cliques close them.
+- **Cases.** "Some worker uses this key" excludes nothing, but each time that it is true does. With cases, the distinct keys that agents hold (`trials/seats`, 512 processes, a million events) are decided in 62 s; before all these changes they took over 150 s.
+  Cases cost steps where plain cliques already suffice, as the last column shows. Near the trivial bound they lost a peak altogether, so they are left out there. Choosing by trial, with a flag in the proof, would be better.
+- **Wrong guesses.** Shrinking cores for 30,000 steps in place of 200,000 changed little on small runs, and I went back. Leaving out both unread directions of the checker's gates made weighted sums 50 times dearer.
+  Taking five different weights for "a weighted sum" made the check of one count eight times dearer, and left it unconfirmed.
+
+**The floor.** A run's events are still encoded about twice by each side, at over 500 ns a visit. One sweep of the run with a bit for each live case would find the same exclusions in under a second, by estimate. That is the way to 10 s a run, and it is not built.
+
+## A bound for each key, decided and never confirmed
+
+`trials/seats` shows one cause with sums that leave out some kinds of message. The engine has a small flow for each key, in a window that spans the run, and the checker took a pass over all events for each.
+`SparseCeiling` visits only the events with a weight. Three spellings that ran out of steps at 200,000 events are now confirmed at a million, in 80 to 690 million steps and with a budget of 0.
 
 ## Measured
 
-The prototype's questions on new seeds, through `cutcheck check` at the default budget. Each is one run on a busy machine, with four questions at a time on four cores, so the seconds are rough.
-They include the rules, the search and the checker. The method `windows` only gets a question that those have left `incomplete`.
+The prototype's questions on seed 7, which it had not seen, but on which I tuned. Four ran at a time on four cores, each run's in one JVM, once. Seconds are of CPU, with the rules and the checker. Those with a star were measured after the last change of the solver, and the others just before it.
 
-| run | question | verdict | seconds |
-| --- | --- | --- | --- |
-| edges, 48 processes, 10,000 events | active tenants; calls to overloaded; excess over quota | 56; 17; 31, by `windows` | 12; 14; 17 |
-| locks, 128 and 200,000 | contended locks; convoys | 43; 33, by `windows` | 26; 20 |
-| | blocked clients | **open**: too large to write out, at least 10, no upper bound | 5 |
-| quorum store, 128 and 200,000 | divergent keys | 28, by `windows` | 19 |
-| queue, 128 and 200,000, with skew | under-replicated | 25, by `windows` | 10 |
-| gossip, 48 and 100,000 | stale pairs | 1,721, by `windows` | 26 |
-| | equal vectors, other totals | **open**, as in the prototype | 65 |
-| chains, 128 and 200,000 | far behind | 12, by `windows` | 18 |
-| yardstick, 512 and 2 million | busy with no mail; full inboxes; all have work | 246; 283; `held`, by `windows` | 43; 61; 16 |
-| | crossing | **open**: too large to write out, at least 22, no upper bound | 16 |
-| handover, 512 and 2 million | in two cells; stale tunnels; requests to loaded | 268; 206; 19, by `windows` | 44; 64; 30 |
+| run | question: value (seconds before; after) |
+| --- | --- |
+| chains, 512 processes and 2 million events | lagging 85 (6; 3), far behind 40 (59; 49), flushing 80 (16; 9), clients on flushing heads 253 (77; 87*) |
+| edges, 256 and 600,000 | calls to overloaded 83 (68; 19), idle with mail 126 (18; 35*); **open**: active tenants, excess over quota |
+| locks, 128 and 200,000 | blocked clients 86 (open; 36), contended 43 (22; 12), convoys 33 (7; 2) |
+| gossip, 48 and 100,000 | stale pairs 1,721 (23; 35*), unspread 48 (3; 6); **open**: equal vectors |
+| yardstick, 512 and 2 million | busy with no mail 246 (44; 38*), full inboxes 283 (56; 47), crossing 93 (open; 47), all have work (9; 9); **open**: surely in flight, before [gates](definitely.md) |
+| Tollgate | unread outboxes 143 (17; 17), approved and held 5,486 (9; 7) |
+| payments | lagging followers 300 (13; 14), shards apart 102 (11; 4) |
+| quorum store; queue | divergent keys 28 (27; 21); under-replicated 25 (10; 7) |
+| fulfilment | leases unused 131 (38; 31), picks for empty 45 (11; 5) |
+| handover | in two cells 268 (51; 23), stale tunnels 206 (69; 15), requests to loaded 19 (20; 5), packets to barred 321 (19; 5) |
 
-All 15 were confirmed in full. Six more questions of these suites were decided without windows, and one `definitely` stayed open.
-Not tried: the large runs of chains and edges, Tollgate, payments and fulfilment. 3.1 was not timed beside these, and neither were the shipped suites.
+So 27 of 31 are confirmed in full within 120 s, and both open peaks have an interval. The block store's 60 questions took 75 s where they had taken 212, of which its three dear peaks are 40.
 
-**Tests.** Forced on for small runs, the windows gave brute force's value, or an interval around it when cut short. Of 10,074 true and barely false claims the checker misjudged none, and left 23 open within the test's steps.
-Of 355 bugs planted in `verify.solved`, those claims showed 251, of which 61 confirmed a false claim. 90 changed no finding, and 14 were not reached. Nobody has yet gone through the 90 to see that each only costs time.
+**Tests.** Forced on for small runs, the windows gave brute force's value, or an interval around it when cut short. Of 10,074 true and barely false claims the checker misjudged none, and left 32 open within the test's steps.
+With `-Dcutcheck.windowsFirst=true`, three outside fuzzers agreed on 15,000 checks, and the oracle for runs of middle size on 1,148.
+Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 confirmed a false claim. 179 changed no finding, and 31 were not reached. Nobody has gone through the 179. 69 are in `PairProbes`, for which `PairProbesTest` was added.
 
+## What stays open
+
+- **Loosely linked systems.** In `bench/systems/stream_processor.py` one tick has 18,000 to 400,000 open events, since little flows back. Its distinct groups, its misdirected records and its sum of lags stay open, with wide intervals.
+- **Weighted sums near their peak,** such as the excess over quotas, and densely linked runs at 256 processes.
+- **A bound that follows from a law with a part left out,** when it is asked for each pool at its owner. No rule takes it, and as one large "or" it gives the solver no objective.
 
 ## What comes next, in order
 
-1. Give a peak's windows their turn before the search, and stop the climb at the first question that the rules leave open. Then choose the default budget by measuring, and let a larger budget raise the cap of 50,000 steps an event.
-2. Count the windows' heap in `QuestionMemory`. It is bounded by `FORMULA_WORDS` and `WINDOW_INPUTS`, but a node reserves nothing for it.
-3. Write a question out one window at a time. Until then one that is too large gets no windows, no schedule, and may lack a bound.
-4. Make `WindowTask` a unit of the ledger. A checkpoint is the open windows with their bounds and efforts, and one cut. Today a crash loses all windows of the question.
-5. Local search within a window, which the prototype had, for the near end of open peaks. And `max(a, b) = a + b - min(a, b)` where that has fewer levels.
-6. Tests that are missing: CP-SAT as an oracle on windows too large for brute force; the windows' claims in `ClaimCorpus`, so that `CheckerBugsTest` tries them on fresh seeds; two new systems.
-7. Gates for `definitely`. Then delete the rules that the solver makes needless.
+1. Split within a tick, by events of the processes that hear least, in the engine and in the proof. The checker's tiling already takes any event.
+2. Bound by flows on the cases where a window has too many for cliques. A sum of lags against present owners is linear but for the moves.
+3. The single sweep above. Share one written-out term between the flows' attempt and the windows, and give the checker the workers.
+4. Local search within a window, for the near end of open peaks, and to spare the first turns their full effort.
+5. CP-SAT as an oracle; the planted bugs that changed no finding; `explain` for windows. `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
+6. Delete the rules that the solver makes needless.
