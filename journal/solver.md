@@ -34,7 +34,7 @@ A prototype decided 35 of 43 such questions by halving the run into windows of t
 | stop a search whose pace is hopeless | changes what a stated budget means, for every method |
 | a stated budget bounds all; the default has more steps that only windows can use | chosen. The price: stating 1,000,000,000 is no longer the same as stating nothing, for a `possibly` or a peak |
 
-The engine gets 40%, since the check costs 0.3 to 1.2 times as much. The dearest decided peaks took the engine 5,200 and 6,300 million steps, so the default is 24,000 million. I tried 15,000 million, which lost one of them.
+The engine gets 40%, since on most large runs the check costs up to 1.2 times as much. That is no law: on `OpenPeaksTest`'s run, a budget of 500 million is enough for the engine and not for the checker. The dearest decided peaks took the engine 5,200 and 6,300 million steps, so the default is 24,000 million. I tried 15,000 million, which lost one of them.
 Nothing that was open at 6,400 million closed at 16,000 million in the earlier code. On at most 20 processes the search still goes first: it covers those, and 3.1's witnesses stay.
 
 **Writing out by stretches.** `Binder.within` and `Grounding.within` clip each read to a box, and list only the messages that can be in flight there. One stretch is written out first, as a price. The whole run is tried within that price for all of it,

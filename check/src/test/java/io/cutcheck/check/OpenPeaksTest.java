@@ -150,13 +150,13 @@ class OpenPeaksTest {
   @Test
   void onALongRunTheWindowsDecideWhatTheSearchLeavesOpen() throws Exception {
     Trace trace = GossipRuns.of(24, 10_000).trace();
-    Verdict peak = check(trace, question("highest " + LAGGING, "budget = 500_000_000"));
+    Verdict peak = check(trace, question("highest " + LAGGING, "budget = 1_250_000_000"));
     assertThat(peak.outcome().method()).isEqualTo("windows");
     assertThat(Certification.in(peak)).hasValue("confirmed in full");
     assertThat(new Verifier(trace).verify(peak, true).level()).isEqualTo(Finding.Level.IN_FULL);
 
     String beyond = "possibly " + LAGGING + " > " + ((Outcome.Measured) peak.outcome()).value();
-    Verdict never = check(trace, question(beyond, "budget = 500_000_000"));
+    Verdict never = check(trace, question(beyond, "budget = 1_250_000_000"));
     assertThat(never.status()).isEqualTo(Status.NEVER_HELD);
     assertThat(never.outcome().method()).isEqualTo("windows");
     assertThat(new Verifier(trace).verify(never, true).level()).isEqualTo(Finding.Level.IN_FULL);
