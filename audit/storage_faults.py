@@ -98,7 +98,8 @@ class StorageFaults(Faults):
             members = [node["id"] for node in self._persist(api.cluster, machines=others)["reply"]["nodes"]]
             runs = {upload["run"] for upload in self.clients.acknowledged[-200:]}
             jobs = [name for name in [run, *runs] if machine.name in self._owners(name, others)]
-            facts = dict(member=machine.name in members, jobs=jobs, successors=self._owners(run, others))
+            # A job that nobody had can have no successor, which breaks the promise.
+            facts = dict(member=machine.name in members, jobs=jobs, successors=owners and self._owners(run, others))
             self.lab.record.write(op="hung_disk", end=now(), url=machine.url, **facts)
         finally:
             machine.set_shim(sync_millis=0)

@@ -108,6 +108,9 @@ With a starved node nearly all of the wait is for the acknowledgement, which no 
 
 A new one-core worker's first full-size run took 13 and 14 s, its second 7 and its third 5, on this machine. On real machines, where its thread still had a lower priority than the compiler's, it had taken 29 s.
 
+After the links were paced, `bench/Thousand.java` ran 150 light nodes on one core, which they filled. All 300 verdicts were right and no session was lost. The three keepers were 18 to 35% busy, and got 25 to 101 requests of the queue a second in all.
+The median wait of 64 s says little, since that core was full and the machine was running other tests. It was not compared with the old design.
+
 ## Next
 
 - Not measured: overload and faults with workers or on five nodes; 2,000 light workers (`bench/LightWorkers.java`); 1,000 nodes without workers; a small batch beside a real night; a small run's CPU; reading straight from a bucket.

@@ -47,6 +47,7 @@ class SmallNodeTest {
             .isEqualTo(cluster.api(0).get("/v1/runs/big/" + call).is(200).json());
       }
       cluster.api(1).post("/v1/runs/big/plans", "{\"query\": \"possibly true\"}").is(200);
+      cluster.api(1).post("/v1/runs/big/rows", "{\"select\": \"name(p) for p in procs\"}").is(200);
       cluster.api(1).get("/v1/runs/big/checks/s/diagram?name=none").is(404);
     }
   }

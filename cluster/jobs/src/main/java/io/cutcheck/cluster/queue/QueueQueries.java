@@ -37,11 +37,18 @@ public final class QueueQueries {
 
   /**
    * @param count of all the line's jobs
+   * @param unreadable the jobs that were left out, because their rows can't be read
    * @param last the key up to which it has now been read, or null
    * @param more whether there may be jobs beyond that
    */
   public record Head(
-      JobOrigin origin, String line, long count, List<JobRecord> jobs, Key last, boolean more) {}
+      JobOrigin origin,
+      String line,
+      long count,
+      List<JobRecord> jobs,
+      List<CheckId> unreadable,
+      Key last,
+      boolean more) {}
 
   /**
    * Every line, with its next jobs if the reader is short of them.
@@ -68,18 +75,25 @@ public final class QueueQueries {
 
     private static Head head(Rows rows, Key line, Cursor at, long count, int size) {
       if (2 * at.waiting >= size) {
-        return new Head(at.origin, at.line, count, List.of(), at.last, true);
+        return new Head(at.origin, at.line, count, List.of(), List.of(), at.last, true);
       }
       List<Table.Entry<CheckTable.Job>> next =
           CheckTable.JOBS
               .between(rows, at.last == null ? line : at.last.successor(), line.end())
               .limit(size - at.waiting)
               .toList();
+      var jobs = new ArrayList<JobRecord>();
+      var unreadable = new ArrayList<CheckId>();
+      for (Table.Entry<CheckTable.Job> entry : next) {
+        CheckId id = entry.value().check();
+        record(rows, id).ifPresentOrElse(jobs::add, () -> unreadable.add(id));
+      }
       return new Head(
           at.origin,
           at.line,
           count,
-          next.stream().flatMap(it -> record(rows, it.value().check()).stream()).toList(),
+          jobs,
+          unreadable,
           next.isEmpty() ? at.last : next.getLast().key(),
           next.size() == size - at.waiting);
     }

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.check.ReportUnreadableJobs;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobRecord;
@@ -35,6 +36,7 @@ final class QueueReader {
   private static final int LEAST_HEADS = 512;
   private static final int MOST_HELD_BACK = 20_000;
   private static final int MOST_CURSORS = 40_000;
+  private static final int MOST_REPORTED = 100;
 
   private record Read(JobRecord job, long atNanos) {}
 
@@ -130,6 +132,11 @@ final class QueueReader {
     backlog = heads.stream().mapToLong(QueueQueries.Head::count).sum();
     lines = heads.size();
     readAtNanos = clock.nanoTime();
+    List<CheckId> unreadable =
+        heads.stream().flatMap(it -> it.unreadable().stream()).limit(MOST_REPORTED).toList();
+    if (!unreadable.isEmpty()) {
+      catalog.execute(new ReportUnreadableJobs(unreadable));
+    }
   }
 
   /** Adds or removes each of these jobs, as the rows have it now. */

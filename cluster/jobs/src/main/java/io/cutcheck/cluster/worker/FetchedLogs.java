@@ -159,6 +159,7 @@ final class FetchedLogs implements RunLogs {
     Semaphore places = isSmall(logs) ? small : large;
     places.acquire();
     try {
+      scratch.restore();
       WorkApi.Pass pass = passes.of(logs);
       return fromBucket(logs).orElse(null) instanceof Copy copy ? copy : fromNodes(logs, pass);
     } finally {

@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.cluster.NodeLimits;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.jobs.HeldJob;
@@ -90,6 +91,7 @@ class LeaseQueueTest {
           CheckId other = farm.send("night", 0.1);
           farm.sleep(2);
           assertThat(farm.finished).containsExactly(other);
+          assertThat(farm.rows.catalog().inspect(FailedRows::alarms)).hasSize(1);
 
           overwrite(farm, row, sound);
           farm.sleep(60);

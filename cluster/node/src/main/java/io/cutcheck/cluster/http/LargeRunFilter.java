@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 public record LargeRunFilter(Catalog catalog, Peers peers, TraceLoader loader)
     implements Routes.Filter {
   private static final Pattern LOADS =
-      Pattern.compile("/v1/runs/\\{run}/(.+/diagram|.+/diagnosis|vocabulary|plans)");
+      Pattern.compile("/v1/runs/\\{run}/(.+/diagram|.+/diagnosis|vocabulary|plans|rows)");
   private static final Duration SILENCE = Duration.ofMinutes(30);
   private static final int MOST_BODY_BYTES = 1 << 20;
 

@@ -100,7 +100,7 @@ class StrandedJobsTest {
           CheckId job = night.assign("stored-0", claim(BACKGROUND, 0, null));
           for (int restarts = 0; restarts < 6; restarts++) {
             cluster.clock().sleep(Duration.ofSeconds(10));
-            assertThat(night.rows().check(job).claim().attempts()).isLessThanOrEqualTo(2);
+            assertThat(night.rows().check(job).claim().attempts()).isZero();
             assertThat(night.rows().check(job).claim().isSetAside()).isFalse();
             night.restart(night.awaitHolder(job));
           }

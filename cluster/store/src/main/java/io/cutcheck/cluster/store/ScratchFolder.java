@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.List;
@@ -78,6 +79,17 @@ public final class ScratchFolder {
     return DurableFiles.list(folder).stream()
         .filter(entry -> OWN_NAME.matcher(entry.getFileName().toString()).matches())
         .toList();
+  }
+
+  /**
+   * Makes the folder again, for this user alone, if a cleaner of temporary files has removed it.
+   */
+  public void restore() throws IOException {
+    if (Files.notExists(folder)) {
+      Files.createDirectories(
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
   }
 
   public DiskActivity activity() {

@@ -58,8 +58,13 @@ public final class FailedRows {
       if (!has(tx, row)) {
         LOG.error(message, e);
       }
-      FAULTS.put(tx, new Fault(ClusterState.clock(tx), message), row.parts().toArray());
+      note(tx, row, message);
     }
+  }
+
+  /** Raises the alarm for work that has failed outside a command. */
+  public static void note(Transaction tx, Key row, String message) {
+    FAULTS.put(tx, new Fault(ClusterState.clock(tx), message), row.parts().toArray());
   }
 
   public static boolean has(Rows rows, Key row) {
