@@ -93,6 +93,7 @@ Reads from files and sockets were 10 and 13 times the size, where the count abov
 ## Next
 
 - Measure a small run's CPU on warm nodes, overload with full-size runs, and a storing node's CPU for each byte.
+- A slow node that copies much starves its own job: one of 14 s took 70 in `theLeaderChecksOnlyWhatTheOthersHaveNoTimeFor`, seed 2, and counted as long for 6 s of that.
 - A plain `PUT` could go ahead of uploads that nobody waits for, within its batch's line.
 - The audit's clients send no `Prefer`, but for `submit`. The model of `audit race` does not know that a rejected upload fixes its batch's suite.
 - Send the second and third copy from the buffers as they arrive, which would save two reads.
