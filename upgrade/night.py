@@ -94,8 +94,8 @@ class Night:
             assert status == 200 and json.loads(body)["proofs"], run
             proved = final_verdicts(status, body)
             for name, stored in self.verdicts(run, sample).items():
-                if "schedule" not in stored.get("witness", {}):
-                    proved[name].get("witness", {}).pop("schedule", None)  # It comes only with the proofs.
+                for key in {"schedule", "holds"} - stored.get("witness", {}).keys():
+                    proved[name].get("witness", {}).pop(key, None)  # These come only with the proofs.
                 assert {key: proved[name].get(key) for key in stored} == stored, run
             report = self.lab.folder / "report.json"
             report.write_bytes(body)
