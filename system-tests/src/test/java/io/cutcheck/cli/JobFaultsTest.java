@@ -58,21 +58,31 @@ class JobFaultsTest {
       for (String point : points.split(" ")) {
         victim.start(Map.of(CRASH_AT, point));
         cluster.awaitReady(0);
-        Sample run = Sample.of(folder, point, 1);
-        run.putSuite(cluster.api(1));
-        boolean acknowledged = acknowledges(cluster.api(0), run);
+        // Its own upload's job is only preferred for the victim, which may be slow to start.
+        for (int sent = 0; sent < 5 && victim.isRunning(); sent++) {
+          sendToVictim(cluster, Sample.of(folder, point + "-" + sent, 1));
+        }
         Eventually.holds("the crash at " + point, () -> !victim.isRunning());
         assertThat(victim.log()).contains("crash point " + point);
-
-        boolean recorded = cluster.api(1).persist("/v1/runs/" + point).status() == 200;
-        assertThat(recorded || !acknowledged).isTrue();
-        if (!recorded) {
-          run.upload(cluster.api(2));
-        }
-        run.assertIntact(cluster.api(1));
       }
       assertThat(cluster.api(1).persist("/v1/cluster").json().get("alarms")).isEmpty();
     }
+  }
+
+  private static void sendToVictim(TestCluster cluster, Sample run) throws Exception {
+    Api other = cluster.api(1);
+    run.putSuite(other);
+    boolean acknowledged = acknowledges(cluster.api(0), run);
+    Eventually.holds(
+        "the crash, or another node's verdict",
+        () -> !cluster.node(0).isRunning() || acknowledged && !isRunning(verdict(other, run, 0)));
+
+    boolean recorded = other.persist("/v1/runs/" + run.name()).status() == 200;
+    assertThat(recorded || !acknowledged).isTrue();
+    if (!recorded) {
+      run.upload(cluster.api(2));
+    }
+    run.assertIntact(other);
   }
 
   @Test
@@ -142,7 +152,7 @@ class JobFaultsTest {
         node.start(Map.of(CRASH_AT, "job_started"));
         if (crash == 0) {
           cluster.awaitReady(0);
-          acknowledges(api, run);
+          storeEarly(api, run);
         }
         Eventually.holds("the crash", () -> !node.isRunning());
       }
@@ -270,6 +280,19 @@ class JobFaultsTest {
       return true;
     } catch (IOException died) {
       return false;
+    }
+  }
+
+  /** A run that has never been validated is shown only if its upload did not wait for that. */
+  private static void storeEarly(Api api, Sample run) throws Exception {
+    try {
+      api.sendOnce(
+              api.request(run.uploadPath())
+                  .header("Prefer", "respond-async")
+                  .PUT(BodyPublishers.ofByteArray(run.bytes())))
+          .is(202);
+    } catch (IOException _) {
+      // Its job may kill the node before the answer is out.
     }
   }
 
