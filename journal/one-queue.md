@@ -58,7 +58,7 @@ Origins need no shares at the leader: a machine has room for each, and [its sche
 | guess | what showed | now |
 | --- | --- | --- |
 | small jobs go 64 to a core | where they take 0.2 s, as on a cold JVM, that is 13 s of work. A killed leader cost the worst job 7.1 s, a frozen relay 3.4, and a pull request took 2.45 times as long | a machine says what its small jobs take, and gets half a second of them: 3.6 s, 2.2 s and 2.11 |
-| a new leader listens for a second | the 3.6 s above | until no new machine has called for 0.3 s: 3.0. Newer jobs go out at once |
+| a new leader listens for a second | the 3.6 s above | until no new machine has called for 0.3 s: 3.0. Newer jobs go out at once. With paced links some jobs then ran twice, so it adds what two links may delay a call: 3.0 to 3.4 |
 | a long job is never repeated for a slow machine | on a machine with a tenth of a core every question seems long. In `SlowMachineTest` a run waited 160 s, and 590 s at a hundredth | only a search that has helpers is spared: under 45 s |
 | waiting for a run's bytes makes a worker slow | on 3 real nodes and 12 workers, 14 of 160 runs were checked twice. Both workers waited for the same nodes, and ended within a second of each other | 10 s of each wait are excused |
 | any replica can be asked for the logs | a job starts when two have them. The third then fetched the run a second time, to send it on | it answers 404 |

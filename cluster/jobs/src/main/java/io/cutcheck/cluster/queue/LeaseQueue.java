@@ -110,8 +110,9 @@ final class LeaseQueue {
     return QueuePace.period(members.getAsInt(), takers.all().size());
   }
 
+  /** A call may wait on two links, after the time that its machine took to find this leader. */
   private long quietNanos() {
-    return Math.max(QUIET_NANOS, QueuePace.oneWay(members.getAsInt()).multipliedBy(2).toNanos());
+    return QUIET_NANOS + QueuePace.oneWay(members.getAsInt()).multipliedBy(2).toNanos();
   }
 
   /** A job that needs more than this, and more than any worker has, is for anybody. */
