@@ -81,12 +81,15 @@ class SimulatedCausesTest {
             IsolationSimulator.DatabaseBug.values(),
             (it, bug) -> new IsolationSimulator(it, bug).play());
 
-    // These make every anomaly that the milder bug does.
+    // The first three make every anomaly that the milder bug does. The last two show alike: as a
+    // stale read that only real time forbids.
     assertThat(excuses(bugs))
         .isSubsetOf(
             "VALIDATES_NOTHING excuses VALIDATES_ONLY_WRITES",
             "RESTARTS_EMPTY excuses VALIDATES_ONLY_WRITES",
-            "RESTARTS_EMPTY excuses VALIDATES_NOTHING");
+            "RESTARTS_EMPTY excuses VALIDATES_NOTHING",
+            "HIDES_BEHIND_HEARTBEATS excuses READS_OLD_SNAPSHOT",
+            "READS_OLD_SNAPSHOT excuses HIDES_BEHIND_HEARTBEATS");
   }
 
   @Test
