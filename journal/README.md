@@ -77,6 +77,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [receipts](receipts.md) | clients as witnesses of a cluster that has gone back |
 | | [older-clients](older-clients.md) | telling older releases' clients from users' programs, and older nodes from gateways |
 | | [catalog-log](catalog-log.md) | the leader, the keepers' rows, and how a catalog that has gone back is noticed |
+| | [two-builds-of-zstd](two-builds-of-zstd.md) | a crash in native code, because RocksDB exports the functions that zstd-jni looks up |
 | | [declared layout](declared-layout.md) | counting copies against the declared machines and zones, and how a node knows its machine |
 | | [archive](archive.md) | the durable copy of the catalog's blocks, on three disks or in a bucket |
 | | [migration](migration.md) | the upgrade to 3.0 reads only a sound catalog, and is tested on what old versions really wrote |

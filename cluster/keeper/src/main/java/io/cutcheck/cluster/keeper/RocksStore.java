@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.keeper;
 
+import com.github.luben.zstd.Zstd;
 import io.cutcheck.cluster.catalog.DamagedRows;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
@@ -77,6 +78,7 @@ final class RocksStore implements RowStore {
    */
   private void prepare() throws IOException {
     Files.createDirectories(folder);
+    bindZstd();
     try {
       try {
         NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
@@ -90,5 +92,14 @@ final class RocksStore implements RowStore {
               .formatted(folder, e.getMessage()),
           e);
     }
+  }
+
+  /**
+   * On its first use zstd-jni looks its functions up, one by one, in any library that is loaded,
+   * and RocksDB's exports another build of them. If that came in between, one build would be given
+   * the other's structures, and crash the process. See journal/two-builds-of-zstd.md.
+   */
+  private static void bindZstd() {
+    Zstd.compress(new byte[0]);
   }
 }
