@@ -110,3 +110,13 @@ Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 con
 4. Local search within a window, for the near end of open peaks, and to spare the first turns their full effort.
 5. CP-SAT as an oracle; the planted bugs that changed no finding; `explain` for windows. `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
 6. Delete the rules that the solver makes needless.
+
+## Two more systems, at the first try
+
+`bench/systems/block_store.py` and `stream_processor.py` have 60 questions each, written before any was tried, by somebody who knew the families that had been hard. Both have since been mended on, so neither is the final blind test.
+One run of 512 processes and 2 million events each, on a busy machine:
+
+| | at | decided and confirmed | seconds of all questions | the dearest |
+| --- | --- | --- | --- | --- |
+| block store | `76e47995` | 60 | 213 | three peaks of counts took 185 |
+| stream processor | `cfc401adc` | 54 | 1,018 | four peaks and one `definitely` stayed open, and one bound for each key was not confirmed |

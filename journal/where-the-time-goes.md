@@ -76,3 +76,51 @@ So, in order: the questions and the reading (7.0 s, against a limit of 1.7); the
 - **Each 503 threw its work away.** The client sent the run again, and the node made three copies again: 3 GB a node in 100 s, for a handful of runs. That kept the leader busy in turn.
 
 The rehearsal had found another waste. Nodes received 139 MB a run where three copies are 71, since a worker that asked the third replica too early made it fetch the run a second time.
+
+## After: `e615364d9`, column logs, 90 nodes, 5 keepers and 380 workers
+
+The queue's calls were now [paced](one-queue.md). The load was as before, with 202. Each client had all 90 nodes. The clients' conversion is not counted, and the last run's line came after the records were fetched.
+
+**20,000 runs took 590 s, all as local. The limit is now about 57 s, so that is 10 times the limit,** and 257 runs an hour a core. A run cost 6.7 s of the machines' CPU, from 11.6. But half of the workers' time was idle.
+
+The limit is 1.33 s a run: 0.62 to load columns, as the trial did; 0.06 for four hashes of 24 MB; 0.45 for four receives and three sends, at the price above; and the same guess of 0.2 for the questions.
+
+| seconds until | half | 90% | the last |
+| --- | --- | --- | --- |
+| runs are acknowledged | 258 | 456 | 590 |
+| runs are decided | 264 | 462 | 590 |
+| a machine has stored its last copy | 521 | 538 | 577 |
+| a machine has checked its last run | 513 | 530 | 586 |
+
+| seconds for one run | median | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| to its acknowledgement | 10.0 | **116** | 303 |
+| to its final report | 16.7 | 118 | 304 |
+
+| share of the first 530 s, and seconds a run | workers | nodes | keepers | clients |
+| --- | --- | --- | --- | --- |
+| computing: reading and checking | 43%, 4.28 | 7%, 0.17 | | |
+| computing: the compiler and the collector | 4%, 0.39 | 2%, 0.05 | 1% | 2% |
+| sending and storing, in the process | 2%, 0.16 | **29%, 0.69** | 31% | 12%, 0.15 |
+| sending: the kernel's network, the tunnel and other processes | 2%, 0.21 | **31%, 0.73** | 16% | 10%, 0.13 |
+| waiting for a core that the host had taken | 2%, 0.21 | **19%, 0.44** | 8% | 15% |
+| waiting for the disk | 0% | 0% | 0% | 0% |
+| idle | **48%, 4.82** | 12%, 0.29 | 43% | 61% |
+| MB received, sent and written | 24, 0, 0 | 89, 84, 87 | | 0, 30, 0 |
+
+**The workers mostly waited, for uploads that the nodes had not yet stored.** A median run was decided 7 s after its acknowledgement, and 20,001 checks were made for 20,000 runs: the queue is no longer the trouble. The leader was 69% to 77% busy in two samples.
+
+- **The split was wrong.** A node spends 2.1 s on a run, with the host's share, and a worker 5.3. That is one node to 2.5 workers, and I had guessed one to four. With the best split these costs would give about 315 s.
+- **The slowest nodes set the pace.** Clients take the nodes in turn, and copies go by hash, so each gets about as many bytes as any other. A tenth had next to no idle time, while the median node had 8%. Uploads piled up at those, and held the clients' places: 1,428 waited over a minute.
+- **A late upload is sent again.** 3,654 came a second time, which is why nodes received 89 MB a run and not 72. Clients also asked each busy node's `/readyz` 25 times a second.
+
+**The tail is 56 s, or 10%, and it is one slow node.** It lost 44% of its core to its host. It stored the last run, a worker had decided that 5 s later, and the client heard so after another 53 s.
+
+Cold, the first 2,750 runs took 150 s, against 235.
+
+## What stands in the way, largest first
+
+1. **An upload has no lease.** A job moves off a slow machine, but an upload stays. A client should choose the node with the fewest of its uploads open, a node that is behind should refuse before it takes the bytes, and a late command should not cost the bytes again. That is most of the 4.8 s of idling.
+2. **The questions:** about 3.6 s of a worker's 4.3, against a guessed limit of 0.2.
+3. **Six passes over the network for each byte,** 1.4 s on the nodes. A node that checks the runs that it holds saves two of them, so nodes without workers may be the better night on such machines. That was not run with columns, and the pacing of 475 nodes has only been simulated.
+4. The nodes' 7% of checking threads is not explained, since they logged no check.
