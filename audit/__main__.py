@@ -84,7 +84,7 @@ def run(options):
 
         with contextlib.suppress(lab.Stuck):
             hosts.found()
-            hosts.add_workers(workers)
+            hosts.add_workers(workers, logging)
             if options.teams:
                 hook.start()
                 load.further = team.workloads()

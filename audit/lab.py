@@ -63,12 +63,12 @@ class Lab:
         for machine in self.machines + self.workers:
             machine.stop()
 
-    def add_workers(self, count):
+    def add_workers(self, count, flags=()):
         for _ in range(count):
             worker = Machine(self, self.next_number(), False, None)
             worker.command = lambda worker: [
                 self.cutcheck, "worker", "--name", worker.name, "--server", ",".join(self.urls), "--scratch", worker.data, "--cores", "1",
-                "--checkpoint-every", "1s", "--cacert", self.credentials / "ca.pem", "--token-file", self.credentials / "worker.token"]
+                "--checkpoint-every", "1s", "--cacert", self.credentials / "ca.pem", "--token-file", self.credentials / "worker.token", *flags]
             worker.start()
             self.workers.append(worker)
 

@@ -111,6 +111,9 @@ A new one-core worker's first full-size run took 13 and 14 s, its second 7 and i
 After the links were paced, `bench/Thousand.java` ran 150 light nodes on one core, which they filled. All 300 verdicts were right and no session was lost. The three keepers were 18 to 35% busy, and got 25 to 101 requests of the queue a second in all.
 The median wait of 64 s says little, since that core was full and the machine was running other tests. It was not compared with the old design.
 
+The audit's deck `workers` ran once, with three nodes, three workers and 16 faults, and kept all 32 statements that it tried. The protocol's check found a search with units uncovered: a worker had begun it, and workers wrote no `--protocol-log`.
+They do now, and a shorter run, with five faults, passed that check.
+
 ## Next
 
 - Not measured: overload and faults with workers or on five nodes; 2,000 light workers (`bench/LightWorkers.java`); 1,000 nodes without workers; a small batch beside a real night; a small run's CPU; reading straight from a bucket.

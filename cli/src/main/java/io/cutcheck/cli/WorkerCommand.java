@@ -1,6 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cluster.HeapWatchdog;
+import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.s3.S3Service;
@@ -68,9 +69,18 @@ final class WorkerCommand implements Callable<Integer> {
       description = "The service that has that bucket, if it is not AWS.")
   private Optional<URI> endpoint = Optional.empty();
 
+  // Without it the nodes' logs lack the units of the searches that a worker has led. Off because
+  // the log and its memory only grow. Give it wherever the nodes have it.
+  @Option(
+      names = "--protocol-log",
+      paramLabel = "DIR",
+      description = "For tests: log the worker's protocol here, beside the nodes'.")
+  private Optional<Path> protocolLog = Optional.empty();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkerSettings settings = settings();
+    protocolLog.ifPresent(folder -> ProtocolLog.start(folder, settings.name()));
     Vitals.arm();
     try (var worker = new Worker(settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(worker, settings.scratch())));
