@@ -112,7 +112,7 @@ After the links were paced, `bench/Thousand.java` ran 150 light nodes on one cor
 The median wait of 64 s says little, since that core was full and the machine was running other tests. It was not compared with the old design.
 
 The audit's deck `workers` ran once, with three nodes, three workers and 16 faults, and kept all 32 statements that it tried. The protocol's check found a search with units uncovered: a worker had begun it, and workers wrote no `--protocol-log`.
-They do now, and a shorter run, with five faults, passed that check.
+They do now. A shorter run, with five faults, passed that check, but no worker had led either of its two exhausted searches, so that case is yet to be seen passing.
 
 ## Next
 
