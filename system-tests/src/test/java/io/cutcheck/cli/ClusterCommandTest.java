@@ -136,7 +136,10 @@ class ClusterCommandTest {
                 "--nodes=3",
                 "--port=" + FreePorts.freeBlock(3))
             .start();
-    Eventually.holds("a node's start", () -> up.children().findAny().isPresent());
+    Eventually.holds("a node's start", () -> up.children().findAny().isPresent() || !up.isAlive());
+    if (!up.isAlive()) {
+      throw new AssertionError("it ended by itself: " + up.errorReader().lines().toList());
+    }
     List<ProcessHandle> nodes = up.children().toList();
     up.destroy();
     Eventually.holds("its end", () -> !up.isAlive());

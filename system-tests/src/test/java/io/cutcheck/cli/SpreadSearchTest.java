@@ -251,9 +251,14 @@ class SpreadSearchTest {
       helper++;
     }
     Fault.KILL.strike(cluster.node(helper));
-    assertThat(progress("climbers", wall)).as("the kill came in mid-search").contains("searching");
+    // Its progress may say "queued" now: a job's holder is known only to the leader, who may be
+    // dead.
+    JsonNode afterTheKill = verdictOf(client.report("climbers", wall.suite(), 0, false));
     wall.assertSameAsLocal("climbers");
     Fault.KILL.heal(cluster.node(helper));
+    assertThat(afterTheKill.path("status").asText())
+        .as("the kill came in mid-search")
+        .isEqualTo("running");
   }
 
   @Test
