@@ -43,6 +43,8 @@ public final class Diagnoser {
   /** Advice that nobody asked for by name must not keep a verdict waiting. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final String TOO_LONG = "Finding out more about it would take too long.";
+
   private static final long STEPS = 50_000_000;
   private static final long STEPS_PER_EVENT = 1_000;
   private static final long STEPS_AT_THE_END = 8 * STEPS;
@@ -109,7 +111,7 @@ public final class Diagnoser {
       return findOut(
           UnsetKeys.resolved(question.on(trace), new Run(trace)), status, witness, withMargin);
     } catch (PatienceExhausted _) {
-      return Diagnosis.saying(List.of("Finding out more about it would take too long."));
+      return Diagnosis.saying(List.of(TOO_LONG));
     } catch (CancellationException e) {
       throw e;
     } catch (RuntimeException | Error e) {
@@ -155,6 +157,9 @@ public final class Diagnoser {
         question.query().predicate().hasTabularForm()
             ? byLeastSkew(question, sentences)
             : withinLimits(() -> happened(question, meter, sentences));
+    if (sentences.isEmpty() && !withMargin && !question.query().predicate().hasTabularForm()) {
+      sentences.add(TOO_LONG); // Its steps ran out sooner than the patience did.
+    }
     if (happened.equals(Optional.of(false))
         && !question.query().judgesSchedules()
         && witness.isPresent()) {
