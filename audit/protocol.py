@@ -12,7 +12,7 @@ SUITE = Path(__file__).with_name("protocol.toml")
 EARLY_ACKNOWLEDGEMENT = "acknowledged_without_two_synced_copies"
 
 # The planted bug: a write goes on after one confirmation. The other copies are still made, a moment later.
-REPLICATOR = "cluster/store/src/main/java/io/cutcheck/cluster/store/Replicator.java"
+REPLICATOR = "cluster/store/src/main/java/io/cutcheck/cluster/store/replication/Replicator.java"
 CORRECT, PLANTED = "if (suffice.test(confirmed)) {", "if (confirmed.size() >= 1) {"
 
 # Its suite needs a search that ends in never_held, which the short audit's runs don't.

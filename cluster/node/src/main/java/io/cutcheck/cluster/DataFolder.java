@@ -1,7 +1,7 @@
 package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.common.Blob;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

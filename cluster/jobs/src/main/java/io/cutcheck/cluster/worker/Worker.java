@@ -16,7 +16,7 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.scheduling.StageTimes;
 import io.cutcheck.cluster.search.RelayedHelpers;
 import io.cutcheck.cluster.search.SearchService;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.trace.ZstdLibrary;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;

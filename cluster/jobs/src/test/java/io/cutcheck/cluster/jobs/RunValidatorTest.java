@@ -9,7 +9,7 @@ import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.run.Validation;
-import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;

@@ -9,9 +9,9 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.store.Pack;
-import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ScratchFolder;
-import io.cutcheck.cluster.store.SideBySide;
+import io.cutcheck.cluster.store.ParallelCalls;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.cluster.upload.ArrivedUpload;
 import io.cutcheck.cluster.upload.BatchRefusals;
 import io.cutcheck.cluster.upload.PackReceipt;
@@ -100,7 +100,7 @@ final class BulkUpload {
         bytes += tar.bytes(run);
       }
     }
-    SideBySide.forEach(intake.tasks(), PACKS_AT_ONCE, packs, runs -> take(lookup, runs));
+    ParallelCalls.forEach(intake.tasks(), PACKS_AT_ONCE, packs, runs -> take(lookup, runs));
     return tar.names().stream().map(answers::get).toList();
   }
 
@@ -183,7 +183,7 @@ final class BulkUpload {
 
   private void answerEach(List<String> runs, IntFunction<Step> steps) throws Unavailable {
     List<Integer> places = IntStream.range(0, runs.size()).boxed().toList();
-    SideBySide.forEach(
+    ParallelCalls.forEach(
         intake.tasks(), ALONE_AT_ONCE, places, at -> answer(runs.get(at), steps.apply(at)));
   }
 

@@ -2,8 +2,8 @@ package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.keeper.CatalogService;
 import io.cutcheck.cluster.security.Role;
-import io.cutcheck.cluster.store.DrainStatus;
-import io.cutcheck.cluster.store.Drains;
+import io.cutcheck.cluster.store.repair.DrainStatus;
+import io.cutcheck.cluster.store.repair.Drains;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

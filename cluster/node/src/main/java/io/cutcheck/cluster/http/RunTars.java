@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.store.Pack;
-import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.trace.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;

@@ -11,7 +11,7 @@ import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
-import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.cluster.upload.ArrivedUpload;
 import io.cutcheck.cluster.upload.PackReceipt;
 import io.cutcheck.cluster.upload.UploadIntake;

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.store.Pack;
-import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 
 /**
  * An upload whose tar is on this node.

@@ -9,7 +9,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
-import io.cutcheck.cluster.store.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
 

@@ -2,9 +2,9 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
-import io.cutcheck.cluster.store.HashedFile;
-import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.scratch.HashedFile;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.trace.TarCompression;
 import java.io.IOException;
 

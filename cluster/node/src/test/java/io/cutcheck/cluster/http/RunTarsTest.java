@@ -3,8 +3,8 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.store.ReceivedUpload;
-import io.cutcheck.cluster.store.ScratchFolder;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.TarOfRuns;

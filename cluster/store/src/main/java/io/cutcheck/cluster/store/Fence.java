@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
  * store its file again. So clean-up raises it only when it needs to, and only to a position that is
  * {@link #LAG} old, and a writer that takes longer holds it back.
  */
-final class Fence {
-  static final Duration LAG = Duration.ofSeconds(10);
+public final class Fence {
+  public static final Duration LAG = Duration.ofSeconds(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
   private static final Duration SAMPLE_EVERY = Duration.ofSeconds(1);
@@ -29,7 +29,7 @@ final class Fence {
   private static final int DISCARD_ATTEMPTS = 10;
 
   /** Lets the fence rise again, some seconds after it is closed. */
-  interface Hold extends AutoCloseable {
+  public interface Hold extends AutoCloseable {
     @Override
     void close();
   }
@@ -39,12 +39,12 @@ final class Fence {
   private final Deque<Long> samples = new ArrayDeque<>();
   private volatile long agedPosition;
 
-  Fence(Catalog catalog, BackgroundTasks tasks) {
+  public Fence(Catalog catalog, BackgroundTasks tasks) {
     this.catalog = catalog;
     this.tasks = tasks;
   }
 
-  void start() {
+  public void start() {
     tasks.repeat(
         "the fence's lag",
         SAMPLE_EVERY,
@@ -57,13 +57,13 @@ final class Fence {
   }
 
   /** Whether the fence is now above the stamp. If not, it is too early: ask again. */
-  boolean raiseAbove(long stamp) throws Unavailable {
+  public boolean raiseAbove(long stamp) throws Unavailable {
     long position = agedPosition;
     return stamp < position && stamp < catalog.execute(new RaiseFence(position));
   }
 
   /** For the time of a write. One that ends soon sends no command. */
-  Hold hold(long stamp) {
+  public Hold hold(long stamp) {
     var ended = new CountDownLatch(1);
     tasks.once(
         "holding the fence",
@@ -80,7 +80,7 @@ final class Fence {
   }
 
   /** Asks for removal rows, without waiting. If that fails, the copies are set aside in time. */
-  void discard(FileName name, Blob blob, List<String> holders) {
+  public void discard(FileName name, Blob blob, List<String> holders) {
     if (holders.isEmpty()) {
       return;
     }

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * keys of its copies.
  */
 public record FileName(String run, String leaf) implements Comparable<FileName> {
-  static final String RUNS = "runs";
+  public static final String RUNS = "runs";
 
   private static final int HASH_DIGITS = 64;
   private static final Pattern LEAF = Pattern.compile("[0-9a-f]{64}(-[0-9]{1,18}\\.[0-9a-f]{12})?");
@@ -28,7 +28,7 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
     }
   }
 
-  static FileName create(String run, Blob file, long stamp, RandomGenerator random) {
+  public static FileName create(String run, Blob file, long stamp, RandomGenerator random) {
     String unique = "%012x".formatted(random.nextLong() >>> 16);
     return new FileName(run, file.hash() + "-" + stamp + "." + unique);
   }
@@ -45,12 +45,12 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
   }
 
   /** Empty for anything that somebody else has put there. */
-  static Optional<FileName> tryParse(String name) {
+  public static Optional<FileName> tryParse(String name) {
     String[] parts = name.split("/", -1);
     return parts.length == 3 && RUNS.equals(parts[0]) ? of(parts[1], parts[2]) : Optional.empty();
   }
 
-  static Optional<FileName> of(String run, String leaf) {
+  public static Optional<FileName> of(String run, String leaf) {
     return isValid(run, leaf) ? Optional.of(new FileName(run, leaf)) : Optional.empty();
   }
 
@@ -62,12 +62,12 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
     return leaf.substring(0, HASH_DIGITS);
   }
 
-  boolean hasOlderForm() {
+  public boolean hasOlderForm() {
     return leaf.length() == HASH_DIGITS;
   }
 
   /** The position that its writer knew. */
-  long stamp() {
+  public long stamp() {
     return hasOlderForm() ? 0 : Long.parseLong(leaf, HASH_DIGITS + 1, leaf.indexOf('.'), 10);
   }
 

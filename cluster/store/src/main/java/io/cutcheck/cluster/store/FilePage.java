@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /** Some files, in the order of their names. */
 public record FilePage(List<FileRow> files) {
-  static final int SIZE = 500;
+  public static final int SIZE = 500;
 
   /**
    * Reads those of one replica, or all if the holder is the bucket.
@@ -37,7 +37,7 @@ public record FilePage(List<FileRow> files) {
 
   /** Reads those of these files that the catalog has, in the order given. */
   public record ReadNamed(List<String> names) implements Query<List<FileRow>> {
-    static ReadNamed of(List<FileName> files) {
+    public static ReadNamed of(List<FileName> files) {
       return new ReadNamed(files.stream().map(FileName::toString).toList());
     }
 
@@ -69,7 +69,7 @@ public record FilePage(List<FileRow> files) {
   }
 
   /** Null on the last page. */
-  String next() {
+  public String next() {
     return files.size() < SIZE ? null : files.getLast().name();
   }
 }

@@ -87,7 +87,7 @@ public final class Pack {
   }
 
   /** The parts of a pack that has an index, by their content. Any other file has none. */
-  static Map<Blob, byte[]> partsOfSuccessor(byte[] file) {
+  public static Map<Blob, byte[]> partsOfSuccessor(byte[] file) {
     var parts = new HashMap<Blob, byte[]>();
     partsOf(file).forEach(part -> parts.put(Sha256.of(part.bytes()), part.bytes()));
     return parts;
@@ -163,10 +163,10 @@ public final class Pack {
             .stream()
             .filter(parts -> parts.size() >= READ_WHOLE_FROM)
             .toList();
-    SideBySide.forEach(
+    ParallelCalls.forEach(
         tasks, WHOLE_AT_ONCE, neighbours, parts -> read.putAll(cutOut(catalog, store, parts)));
     var failures = new AtomicInteger();
-    SideBySide.forEach(
+    ParallelCalls.forEach(
         tasks,
         READ_AT_ONCE,
         slices.stream().filter(slice -> !read.containsKey(slice)).toList(),

@@ -4,6 +4,14 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.PeerEndpoint.Request;
+import io.cutcheck.cluster.store.disk.SiblingFiles;
+import io.cutcheck.cluster.store.repair.CatchUp;
+import io.cutcheck.cluster.store.repair.RepairGroups;
+import io.cutcheck.cluster.store.repair.RepairScan;
+import io.cutcheck.cluster.store.replication.HoldDispatcher;
+import io.cutcheck.cluster.store.replication.HoldRequest;
+import io.cutcheck.cluster.store.replication.RepairThrottle;
+import io.cutcheck.cluster.store.replication.ReplicaFetcher;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -15,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The calls that replicas make to each other. */
-record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle) {
+record ReplicaEndpoints(HoldDispatcher holders, RepairScan survey, RepairThrottle throttle) {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaEndpoints.class);
   private static final int MOST_BYTES = 2 * Pack.MOST_BYTES;
 
@@ -28,10 +36,11 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
         PeerEndpoint.get(ReplicaFetcher.SLICES + "{run}/{file}", this::slice),
         PeerEndpoint.post(ReplicaFetcher.SCRUB + "{run}/{file}", this::scrub),
         PeerEndpoint.post(ReplicaFetcher.SMALL_FILES, this::smallFiles),
-        PeerEndpoint.post(Hold.PATH, this::hold),
+        PeerEndpoint.post(HoldRequest.PATH, this::hold),
         PeerEndpoint.post(
-            Holders.RELAY, call -> holders.serve(call.json(Holders.Relay.class, MOST_BYTES))),
-        PeerEndpoint.post(Survey.DEAL, this::takeRepairs),
+            HoldDispatcher.RELAY,
+            call -> holders.serve(call.json(HoldDispatcher.Relay.class, MOST_BYTES))),
+        PeerEndpoint.post(RepairScan.DEAL, this::takeRepairs),
         PeerEndpoint.get(
             CatchUp.LACKING,
             _ ->
@@ -48,14 +57,14 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
 
   /** End to end, with zeros for what can't be read here. The caller checks each by its hash. */
   private byte[] smallFiles(Request call) throws IOException {
-    List<Hold.Wanted> files = List.of(call.json(Hold.Wanted[].class, MOST_BYTES));
+    List<HoldRequest.Wanted> files = List.of(call.json(HoldRequest.Wanted[].class, MOST_BYTES));
     long bytes = files.stream().mapToLong(it -> it.blob().bytes()).sum();
-    if (bytes > AlikeFiles.MOST_BYTES) {
+    if (bytes > RepairGroups.MOST_BYTES) {
       throw new Unavailable(bytes + " bytes are too many for one call");
     }
     var all = new byte[(int) bytes];
     int offset = 0;
-    for (Hold.Wanted it : files) {
+    for (HoldRequest.Wanted it : files) {
       try (InputStream in = Files.newInputStream(holders.disk().folders().path(it.file()))) {
         in.readNBytes(all, offset, (int) it.blob().bytes());
       } catch (IOException e) {
@@ -71,7 +80,7 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
 
   private byte[] slice(Request call) throws IOException {
     try (InputStream in =
-        Slices.open(path(call, holders.disk()::uncheckedPart), call.number("offset", 0))) {
+        SliceReader.open(path(call, holders.disk()::uncheckedPart), call.number("offset", 0))) {
       return in.readNBytes((int) Math.min(Pack.MOST_BYTES_A_PART, call.number("bytes", 0)));
     }
   }
@@ -83,17 +92,17 @@ record ReplicaEndpoints(Holders holders, Survey survey, RepairThrottle throttle)
         .orElseThrow(() -> new Unavailable("there is no such file here"));
   }
 
-  private Hold.Held hold(Request call) throws IOException, InterruptedException {
-    Hold request = call.json(Hold.class, MOST_BYTES);
-    Hold.Held held = holders.serve(request);
-    if (request.mode() != Hold.Mode.LOOK) {
+  private HoldRequest.Held hold(Request call) throws IOException, InterruptedException {
+    HoldRequest request = call.json(HoldRequest.class, MOST_BYTES);
+    HoldRequest.Held held = holders.serve(request);
+    if (request.mode() != HoldRequest.Mode.LOOK) {
       CrashPoint.COPY_KEPT.reach();
     }
     return held;
   }
 
   private boolean takeRepairs(Request call) throws IOException {
-    call.json(Survey.Dealt.class, MOST_BYTES).files().forEach(survey::accept);
+    call.json(RepairScan.Dealt.class, MOST_BYTES).files().forEach(survey::accept);
     return true;
   }
 

@@ -10,7 +10,31 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
-import io.cutcheck.cluster.store.ReplicaWriter.Purpose;
+import io.cutcheck.cluster.store.cleanup.GarbageCollector;
+import io.cutcheck.cluster.store.cleanup.Remover;
+import io.cutcheck.cluster.store.cleanup.Repacker;
+import io.cutcheck.cluster.store.disk.LocalReplicas;
+import io.cutcheck.cluster.store.disk.SiblingFiles;
+import io.cutcheck.cluster.store.disk.StallGuard;
+import io.cutcheck.cluster.store.policy.StoragePolicy;
+import io.cutcheck.cluster.store.repair.CatchUp;
+import io.cutcheck.cluster.store.repair.DiskSweeper;
+import io.cutcheck.cluster.store.repair.FileLoss;
+import io.cutcheck.cluster.store.repair.RepairScan;
+import io.cutcheck.cluster.store.repair.ReplicaRepair;
+import io.cutcheck.cluster.store.repair.SpareCopies;
+import io.cutcheck.cluster.store.repair.StoreMaintenance;
+import io.cutcheck.cluster.store.replication.HoldDispatcher;
+import io.cutcheck.cluster.store.replication.HoldRequest;
+import io.cutcheck.cluster.store.replication.RepairQueue;
+import io.cutcheck.cluster.store.replication.RepairThrottle;
+import io.cutcheck.cluster.store.replication.ReplicaFetcher;
+import io.cutcheck.cluster.store.replication.ReplicaReader;
+import io.cutcheck.cluster.store.replication.ReplicaWriter;
+import io.cutcheck.cluster.store.replication.ReplicaWriter.Purpose;
+import io.cutcheck.cluster.store.replication.Replicator;
+import io.cutcheck.cluster.store.scratch.HashedFile;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,20 +57,20 @@ final class ReplicatedStore implements RunStore {
   private final BackgroundTasks tasks;
   private final ScratchFolder scratch;
   private final LocalReplicas disk;
-  private final ViewReader views;
-  private final ClusterTerms terms;
+  private final StoreViewReader views;
+  private final StoragePolicy terms;
   private final Fence fence;
   private final RepairQueue repairs;
   private final RunsOfFiles lackingRuns;
   private final RepairThrottle throttle;
   private final ReplicaFetcher fetcher;
-  private final Holders holders;
+  private final HoldDispatcher holders;
   private final Replicator replicator;
   private final ReplicaWriter writer;
   private final ReplicaReader reader;
-  private final Survey survey;
+  private final RepairScan survey;
   private final StoreMaintenance maintenance;
-  private final Collector collector;
+  private final GarbageCollector collector;
   private final DiskSweeper sweeper;
 
   ReplicatedStore(
@@ -60,18 +84,19 @@ final class ReplicatedStore implements RunStore {
     String self = peers.self().id();
     scratch = new ScratchFolder(data.resolve("tmp"), settings.reserveBytes(), clock);
     disk = new LocalReplicas(data.resolve("store"), scratch.activity(), clock);
-    views = new ViewReader(catalog, peers, Terms.DISKS, disk.mark());
-    terms = new ClusterTerms(catalog, peers, views, settings, tasks);
+    views = new StoreViewReader(catalog, peers, Terms.DISKS, disk.mark());
+    terms = new StoragePolicy(catalog, peers, views, settings, tasks);
     fence = new Fence(catalog, tasks);
     repairs = new RepairQueue(clock);
     lackingRuns = new RunsOfFiles(catalog);
     throttle = new RepairThrottle(clock);
     fetcher = new ReplicaFetcher(disk, scratch, peers, throttle, clock);
-    holders = new Holders(peers, disk, fetcher, views, new StallGuard(scratch.activity(), tasks));
+    holders =
+        new HoldDispatcher(peers, disk, fetcher, views, new StallGuard(scratch.activity(), tasks));
     replicator = new Replicator(peers, holders, repairs, terms, tasks);
     writer = new ReplicaWriter(disk, scratch, replicator, fence);
     reader = new ReplicaReader(self, disk, scratch, fetcher, views, repairs);
-    survey = new Survey(catalog, peers, disk, terms, repairs, settings, clock);
+    survey = new RepairScan(catalog, peers, disk, terms, repairs, settings, clock);
     var loss =
         new FileLoss(catalog, holders, repairs, new Repacker(catalog, this, peers, tasks), tasks);
     var repair =
@@ -80,7 +105,7 @@ final class ReplicatedStore implements RunStore {
     maintenance = new StoreMaintenance(views, survey, repair, tasks);
     var spares = new SpareCopies(holders, repairs);
     var remover = new Remover(views, self, disk, spares);
-    collector = new Collector(catalog, fence, remover, tasks);
+    collector = new GarbageCollector(catalog, fence, remover, tasks);
     sweeper = new DiskSweeper(catalog, fence, remover, spares, tasks);
   }
 
@@ -174,7 +199,9 @@ final class ReplicatedStore implements RunStore {
         // One run's logs don't make up for a pack, so the loss of that is not hastened.
         maintenance.mend(
             List.of(file),
-            Slices.isWhole(logs) ? ReplicaRepair.Caller.UPLOAD : ReplicaRepair.Caller.BACKGROUND);
+            SliceReader.isWhole(logs)
+                ? ReplicaRepair.Caller.UPLOAD
+                : ReplicaRepair.Caller.BACKGROUND);
         confirm(file);
       } finally {
         fence.discard(file, uploaded.blob(), same ? List.of(peers.self().id()) : List.of());
@@ -191,7 +218,7 @@ final class ReplicatedStore implements RunStore {
     }
     var sources = new ArrayList<>(row.replicas());
     sources.add(peers.self().id());
-    var request = Hold.of(file, row.blob(), view.stamp(), sources, Hold.Mode.WRITE);
+    var request = HoldRequest.of(file, row.blob(), view.stamp(), sources, HoldRequest.Mode.WRITE);
     replicator.gather(
         request,
         peers.live(row.replicas()),
@@ -214,7 +241,7 @@ final class ReplicatedStore implements RunStore {
   @Override
   public Optional<Path> uncheckedCopy(FileSlice slice) {
     return Optional.of(FileName.parse(slice.file()))
-        .filter(_ -> Slices.isWhole(slice))
+        .filter(_ -> SliceReader.isWhole(slice))
         .flatMap(disk::unchecked);
   }
 

@@ -37,18 +37,18 @@ public final class RunsOfFiles {
   private final Catalog catalog;
   private final Map<String, List<String>> byPack = new ConcurrentHashMap<>();
 
-  RunsOfFiles(Catalog catalog) {
+  public RunsOfFiles(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  static Stream<String> in(Rows rows, String file) {
+  public static Stream<String> in(Rows rows, String file) {
     return isPack(file)
         ? FileTable.USES.values(rows, file).map(FileUse::run).distinct()
         : Stream.of(StoredFile.folderOf(file));
   }
 
   /** Looks the packs among them up, and forgets all others. */
-  void lookUp(Collection<FileName> files) {
+  public void lookUp(Collection<FileName> files) {
     List<String> packs =
         files.stream()
             .filter(file -> file.run().startsWith(StoredFile.PACK))
@@ -74,7 +74,7 @@ public final class RunsOfFiles {
     }
   }
 
-  List<String> of(Collection<FileName> files) {
+  public List<String> of(Collection<FileName> files) {
     return files.stream()
         .flatMap(file -> byPack.getOrDefault(file.toString(), List.of(file.run())).stream())
         .distinct()

@@ -37,7 +37,7 @@ public record StoreSettings(
   }
 
   /** How often the bucket is held against the catalog. */
-  Duration sweepEvery() {
+  public Duration sweepEvery() {
     return Collections.min(List.of(SWEEP_EVERY, retention.dividedBy(4)));
   }
 }

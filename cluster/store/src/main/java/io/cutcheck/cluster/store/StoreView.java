@@ -67,7 +67,7 @@ public record StoreView(
     }
   }
 
-  boolean drains(String node) {
+  public boolean drains(String node) {
     return drain.nodes().contains(node);
   }
 }

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.CoordinatorWatch;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.scratch.HashedFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

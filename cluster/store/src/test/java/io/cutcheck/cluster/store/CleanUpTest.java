@@ -17,6 +17,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.cleanup.UnreferencedFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -217,8 +218,8 @@ class CleanUpTest {
                       new InterceptedCatalog.Interceptor() {
                         @Override
                         public Object afterRead(Object answer) {
-                          return ignoresTheFence && answer instanceof Strays it
-                              ? new Strays(
+                          return ignoresTheFence && answer instanceof UnreferencedFiles it
+                              ? new UnreferencedFiles(
                                   it.storeId(),
                                   Long.MAX_VALUE,
                                   it.clock(),

@@ -15,6 +15,8 @@ import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.repair.DrainStatus;
+import io.cutcheck.cluster.store.repair.Drains;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;

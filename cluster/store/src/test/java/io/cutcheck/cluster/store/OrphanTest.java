@@ -8,6 +8,7 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.scratch.HashedFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,6 +15,8 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.cleanup.Repacker;
+import io.cutcheck.cluster.store.scratch.HashedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

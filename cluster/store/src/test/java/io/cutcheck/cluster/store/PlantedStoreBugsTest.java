@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.store.InterceptedCatalog.Interceptor;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.cleanup.RemovalPage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,8 +47,8 @@ class PlantedStoreBugsTest {
         new Interceptor() {
           @Override
           public Object afterRead(Object answer) {
-            return answer instanceof Removals page
-                ? new Removals(page.storeId(), Long.MAX_VALUE, page.rows(), page.named())
+            return answer instanceof RemovalPage page
+                ? new RemovalPage(page.storeId(), Long.MAX_VALUE, page.rows(), page.named())
                 : answer;
           }
         });

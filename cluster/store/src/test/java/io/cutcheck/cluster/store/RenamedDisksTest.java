@@ -8,6 +8,9 @@ import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.cleanup.RemovalPage;
+import io.cutcheck.cluster.store.disk.ForgottenFiles;
+import io.cutcheck.cluster.store.disk.SetAsideFolder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -184,11 +187,11 @@ class RenamedDisksTest {
           String away = run.logsFile().replicas().getFirst();
           cluster.node(away).leave();
           stores.sleep(30);
-          assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).hasSize(1);
+          assertThat(stores.catalog().read(new RemovalPage.Read(away, null)).rows()).hasSize(1);
 
           stores.catalog().execute(new LoseFile(run.logsFile(), stores.catalog().position()));
 
-          assertThat(stores.catalog().read(new Removals.Read(away, null)).rows()).isEmpty();
+          assertThat(stores.catalog().read(new RemovalPage.Read(away, null)).rows()).isEmpty();
           stores.start(away);
           stores.sleep(240);
           run.assertReadable();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.scratch.DiskActivity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.repair.DrainStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

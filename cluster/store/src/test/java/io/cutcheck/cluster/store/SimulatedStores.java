@@ -19,6 +19,7 @@ import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.MemoryBucket;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
+import io.cutcheck.cluster.store.repair.Drains;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Files;
