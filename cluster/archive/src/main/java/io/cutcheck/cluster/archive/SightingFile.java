@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the newest {@link Sighting} of this node, and syncs it every 5 s if it has changed. The
+ * Keeps the newest {@link LogPosition} of this node, and syncs it every 5 s if it has changed. The
  * first of a cluster is synced at once: without it, this node's archive passes for a restored copy.
  *
  * <p>A second copy in the {@link MachineMemory} lets the node know better than its folder, if that
@@ -35,11 +35,11 @@ public final class SightingFile {
   private static final Duration KEPT_IN_MEMORY = Duration.ofDays(7);
 
   private final Path file;
-  private final AtomicReference<Sighting> newest;
+  private final AtomicReference<LogPosition> newest;
   private final Semaphore ofNewCluster = new Semaphore(0);
-  private Sighting synced;
+  private LogPosition synced;
 
-  private SightingFile(Path file, Sighting found) {
+  private SightingFile(Path file, LogPosition found) {
     this.file = file;
     this.newest = new AtomicReference<>(found);
     this.synced = found;
@@ -59,7 +59,7 @@ public final class SightingFile {
     return sightings;
   }
 
-  public Optional<Sighting> newest() {
+  public Optional<LogPosition> newest() {
     return Optional.ofNullable(newest.get());
   }
 
@@ -67,8 +67,8 @@ public final class SightingFile {
    * Does no I/O. Call it only once a leader has accepted {@link #newest}, or the evidence of a
    * history that went back is overwritten.
    */
-  public void hear(Sighting heard) {
-    Sighting before =
+  public void hear(LogPosition heard) {
+    LogPosition before =
         newest.getAndUpdate(
             known ->
                 known != null
@@ -82,7 +82,7 @@ public final class SightingFile {
   }
 
   private void sync() throws IOException {
-    Sighting now = newest.get();
+    LogPosition now = newest.get();
     if (now != null && !now.equals(synced)) {
       var bytes = ByteBuffer.allocate(FIELD_BYTES + Integer.BYTES);
       bytes.putLong(now.cluster()).putLong(now.position()).putLong(now.open());
@@ -121,7 +121,7 @@ public final class SightingFile {
       if (inMemory().orElse(null) instanceof Path copy) {
         if (synced != null
             && MachineMemory.isOurs(copy)
-            && read(copy) instanceof Sighting later
+            && read(copy) instanceof LogPosition later
             && later.cluster() == synced.cluster()) {
           hear(later);
         }
@@ -132,11 +132,11 @@ public final class SightingFile {
     }
   }
 
-  private static Sighting read(Path file) throws IOException {
+  private static LogPosition read(Path file) throws IOException {
     if (Files.size(file) == FIELD_BYTES + Integer.BYTES) {
       var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
       if (bytes.getInt(FIELD_BYTES) == checksum(bytes.array())) {
-        return new Sighting(bytes.getLong(), bytes.getLong(), bytes.getLong());
+        return new LogPosition(bytes.getLong(), bytes.getLong(), bytes.getLong());
       }
     }
     LOG.warn("{} is damaged, and will be written anew", file);

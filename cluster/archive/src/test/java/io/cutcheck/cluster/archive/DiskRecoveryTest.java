@@ -383,12 +383,12 @@ class DiskRecoveryTest {
         cluster -> {
           Path file = TestDisk.blank().folder().resolve("heard");
           SightingFile heard = SightingFile.open(file, cluster.start("a", "").tasks());
-          heard.hear(new Sighting(1, 9, 77));
-          heard.hear(new Sighting(1, 8, 66));
+          heard.hear(new LogPosition(1, 9, 77));
+          heard.hear(new LogPosition(1, 8, 66));
           cluster.clock().sleep(Duration.ofMillis(5001));
 
           var tasks = cluster.start("a", "").tasks();
-          assertThat(SightingFile.open(file, tasks).newest()).contains(new Sighting(1, 9, 77));
+          assertThat(SightingFile.open(file, tasks).newest()).contains(new LogPosition(1, 9, 77));
           for (byte[] damaged : EncodingsTest.everyDamage(Files.readAllBytes(file))) {
             assertThat(SightingFile.open(Files.write(file, damaged), tasks).newest()).isEmpty();
           }

@@ -4,7 +4,7 @@ import io.cutcheck.cluster.archive.BucketArchive;
 import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.DiskArchive;
 import io.cutcheck.cluster.archive.LogArchive;
-import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.archive.LogPosition;
 import io.cutcheck.cluster.archive.SightingFile;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
@@ -14,6 +14,30 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Receipt;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
+import io.cutcheck.cluster.keeper.client.ArchiveCheck;
+import io.cutcheck.cluster.keeper.client.CatalogClient;
+import io.cutcheck.cluster.keeper.client.KeeperSelector;
+import io.cutcheck.cluster.keeper.client.SharedBucket;
+import io.cutcheck.cluster.keeper.client.WatchPoller;
+import io.cutcheck.cluster.keeper.election.KeeperElection;
+import io.cutcheck.cluster.keeper.head.Arbiter;
+import io.cutcheck.cluster.keeper.head.KeeperList;
+import io.cutcheck.cluster.keeper.head.SessionContinuity;
+import io.cutcheck.cluster.keeper.head.ZooKeeperSession;
+import io.cutcheck.cluster.keeper.leader.Leader;
+import io.cutcheck.cluster.keeper.rebuild.BackupFile;
+import io.cutcheck.cluster.keeper.rebuild.BackupSummary;
+import io.cutcheck.cluster.keeper.rebuild.KeeperRows;
+import io.cutcheck.cluster.keeper.rebuild.Rebuild;
+import io.cutcheck.cluster.keeper.rebuild.ServingCheck;
+import io.cutcheck.cluster.keeper.rocks.RocksStore;
+import io.cutcheck.cluster.keeper.rows.CatalogReplica;
+import io.cutcheck.cluster.keeper.rows.RowStore;
+import io.cutcheck.cluster.keeper.rpc.FileOffers;
+import io.cutcheck.cluster.keeper.rpc.HeardPosition;
+import io.cutcheck.cluster.keeper.rpc.LogCall;
+import io.cutcheck.cluster.keeper.rpc.LogCalls;
+import io.cutcheck.cluster.keeper.rpc.Upstream;
 import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
@@ -60,17 +84,18 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private final LogContext context;
-  private final Continuity continuity;
+  private final SessionContinuity continuity;
   private final KeeperElection election;
   private final HeardPosition heard;
   private final WatchPoller poller;
   private final ArchiveCheck archiveCheck;
   private final CatalogClient client;
-  private final KeeperChoice keepers;
+  private final KeeperSelector keepers;
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
   private volatile boolean wasReady;
 
-  CatalogService(Path data, Peers peers, BackgroundTasks tasks, Origin origin, Surroundings around)
+  CatalogService(
+      Path data, Peers peers, BackgroundTasks tasks, InitialRows origin, Surroundings around)
       throws IOException {
     int level = peers.self().formatLevel();
     var calls = new LogCalls(peers);
@@ -87,7 +112,7 @@ public final class CatalogService implements AutoCloseable {
             around.foundsItself(),
             around.sessionTimeout(),
             level);
-    continuity = new Continuity(context, around.arbiter());
+    continuity = new SessionContinuity(context, around.arbiter());
     var shared = new SharedBucket(context);
     election = new KeeperElection(context, around.arbiter(), continuity, shared);
     new LeaderEndpoints(context, election, shared).addTo(calls);
@@ -96,7 +121,7 @@ public final class CatalogService implements AutoCloseable {
     KeeperRows.serve(context);
     heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
-    keepers = new KeeperChoice(context, () -> election.role().obstacle() == null);
+    keepers = new KeeperSelector(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
     archiveCheck = new ArchiveCheck(around.archive(), keepers, heard, poller, shared);
     client = new CatalogClient(context, keepers, heard, poller, archiveCheck);
@@ -128,7 +153,7 @@ public final class CatalogService implements AutoCloseable {
       Coordination coordination,
       BackgroundTasks tasks,
       Optional<Bucket> bucket,
-      Origin origin,
+      InitialRows origin,
       StoreMarks marks)
       throws IOException {
     Path folder = data.resolve("archive");
@@ -316,7 +341,7 @@ public final class CatalogService implements AutoCloseable {
 
   /** On the operator's word, shows the keepers what a node would that had heard of that. */
   private void stopFor(Receipt lost) {
-    var seen = new Sighting(lost.cluster(), lost.position(), lost.term());
+    var seen = new LogPosition(lost.cluster(), lost.position(), lost.term());
     var witness = new LogCall.Caller(seen, context.level());
     try {
       client.call(LogCall.READ, new LogCall.Read(witness, null, true));
@@ -341,7 +366,7 @@ public final class CatalogService implements AutoCloseable {
   }
 
   private LogCall.Sightings sightings(StoreMarks marks) throws IOException {
-    Stream<Sighting> own = Stream.of(heard.caller().heard(), context.keeper().heard());
+    Stream<LogPosition> own = Stream.of(heard.caller().heard(), context.keeper().heard());
     return new LogCall.Sightings(own.filter(Objects::nonNull).toList(), marks.storeIds());
   }
 

@@ -1,7 +1,19 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.LogBlock;
-import io.cutcheck.cluster.archive.Sighting;
+import io.cutcheck.cluster.archive.LogPosition;
+import io.cutcheck.cluster.keeper.election.KeeperElection;
+import io.cutcheck.cluster.keeper.leader.KeeperRole;
+import io.cutcheck.cluster.keeper.leader.Leader;
+import io.cutcheck.cluster.keeper.rebuild.BackupFile;
+import io.cutcheck.cluster.keeper.rows.CatalogReplica;
+import io.cutcheck.cluster.keeper.rows.CatalogView;
+import io.cutcheck.cluster.keeper.rows.RecentBlocks;
+import io.cutcheck.cluster.keeper.rpc.LogCall;
+import io.cutcheck.cluster.keeper.rpc.LogCalls;
+import io.cutcheck.cluster.keeper.rpc.RequestBatcher;
+import io.cutcheck.cluster.keeper.rpc.RequestQueue;
+import io.cutcheck.cluster.keeper.rpc.Upstream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +35,7 @@ final class KeeperEndpoints {
   private final KeeperElection election;
   private final RecentBlocks recent;
   private final RequestQueue<LogCall.Proposal, LogCall.Result> forwarded;
-  private final RequestBatcher.Shared<Sighting> sharedBarrier;
+  private final RequestBatcher.Shared<LogPosition> sharedBarrier;
   private final Map<String, Semaphore> polls = new ConcurrentHashMap<>();
 
   KeeperEndpoints(LogContext context, KeeperElection election) {
@@ -48,13 +60,13 @@ final class KeeperEndpoints {
   }
 
   /** Returns once the rows have all that was confirmed before. Null if the cluster is blank. */
-  Sighting barrier() throws IOException, InterruptedException {
+  LogPosition barrier() throws IOException, InterruptedException {
     return election.role() instanceof Leader ? barrier(context.keeper()) : sharedBarrier.call();
   }
 
-  private Sighting barrier(LogCall.Caller caller) throws IOException, InterruptedException {
+  private LogPosition barrier(LogCall.Caller caller) throws IOException, InterruptedException {
     Upstream leader = election.awaitServing(WAIT_FOR_LEADER).leader();
-    Sighting confirmed = leader.call(LogCall.BARRIER, caller).at();
+    LogPosition confirmed = leader.call(LogCall.BARRIER, caller).at();
     if (confirmed != null && !recent.await(confirmed, LONGEST_LAG)) {
       throw NotServing.forNow("the keeper " + context.self() + " lags behind the leader");
     }
@@ -67,7 +79,7 @@ final class KeeperEndpoints {
     if (recent.last().orElse(null) instanceof LogBlock last && last.level() > caller.level()) {
       throw NotServing.tooOld(last.level(), caller.level());
     }
-    Sighting heard = caller.heard();
+    LogPosition heard = caller.heard();
     if (!has(caller) && !(heard != null && recent.await(heard, USUAL_LAG) && has(caller))) {
       barrier(caller);
     }
@@ -75,11 +87,11 @@ final class KeeperEndpoints {
   }
 
   private boolean has(LogCall.Caller caller) throws IOException, InterruptedException {
-    Sighting heard = caller.heard();
+    LogPosition heard = caller.heard();
     if (heard == null) {
       return true;
     }
-    if (!(recent.newest() instanceof Sighting own)) {
+    if (!(recent.newest() instanceof LogPosition own)) {
       return false;
     }
     boolean sameTerm = own.open() == heard.open() && own.position() >= heard.position();
@@ -102,14 +114,14 @@ final class KeeperEndpoints {
 
   private LogCall.Result read(LogCall.Read read) throws IOException, InterruptedException {
     admit(read.caller());
-    Sighting at = read.afterBarrier() ? barrier() : recent.newest();
+    LogPosition at = read.afterBarrier() ? barrier() : recent.newest();
     if (read.query() == null) {
       return new LogCall.Result(at, null);
     }
     return view(at, view -> new LogCall.Result(view.sighting(at), read.query().read(view.rows())));
   }
 
-  private <T> T view(Sighting reached, CatalogReplica.Reading<T> reading)
+  private <T> T view(LogPosition reached, CatalogReplica.Reading<T> reading)
       throws IOException, InterruptedException {
     return reached == null ? reading.of(CatalogView.BLANK) : context.replica().read(reading);
   }

@@ -1,6 +1,16 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.keeper.client.SharedBucket;
+import io.cutcheck.cluster.keeper.election.Follower;
+import io.cutcheck.cluster.keeper.election.KeeperElection;
+import io.cutcheck.cluster.keeper.head.HistoryRollback;
+import io.cutcheck.cluster.keeper.leader.Leader;
+import io.cutcheck.cluster.keeper.rows.CatalogReplica;
+import io.cutcheck.cluster.keeper.rows.CatalogView;
+import io.cutcheck.cluster.keeper.rpc.LogCall;
+import io.cutcheck.cluster.keeper.rpc.LogCalls;
+import io.cutcheck.cluster.keeper.rpc.RequestBatcher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +92,7 @@ final class LeaderEndpoints {
     return read(
         leader,
         view -> {
-          WentBack.shownBy(caller, view).ifPresent(leader.inbox()::report);
+          HistoryRollback.shownBy(caller, view).ifPresent(leader.inbox()::report);
           if (leader.obstacle() instanceof NotServing why) {
             throw why;
           }

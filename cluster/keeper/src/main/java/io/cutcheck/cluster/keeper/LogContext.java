@@ -4,6 +4,12 @@ import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.keeper.head.KeeperList;
+import io.cutcheck.cluster.keeper.head.OlderMembers;
+import io.cutcheck.cluster.keeper.rows.CatalogReplica;
+import io.cutcheck.cluster.keeper.rpc.FileOffers;
+import io.cutcheck.cluster.keeper.rpc.LogCall;
+import io.cutcheck.cluster.keeper.rpc.LogCalls;
 import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
@@ -20,7 +26,7 @@ import java.util.concurrent.Future;
  * @param foundsItself whether this node is its own only keeper, and needs no {@code cluster init}
  * @param level the newest format level that this node reads
  */
-record LogContext(
+public record LogContext(
     Peers peers,
     BackgroundTasks tasks,
     LogCalls calls,
@@ -28,37 +34,37 @@ record LogContext(
     CatalogReplica replica,
     FileOffers offers,
     KeeperList keepers,
-    Origin origin,
+    InitialRows origin,
     boolean foundsItself,
     Duration sessionTimeout,
     int level) {
-  Clock clock() {
+  public Clock clock() {
     return tasks.clock();
   }
 
-  FormatUpgrade upgrade() {
+  public FormatUpgrade upgrade() {
     return new FormatUpgrade(origin.conversions());
   }
 
-  OlderMembers olderMembers() {
+  public OlderMembers olderMembers() {
     return new OlderMembers(peers);
   }
 
-  String self() {
+  public String self() {
     return peers.self().id();
   }
 
-  List<String> otherKeepers() {
+  public List<String> otherKeepers() {
     return keepers.nodes().stream().filter(node -> !peers.isSelf(node)).toList();
   }
 
   /** How this keeper, rather than its node, shows itself. */
-  LogCall.Caller keeper() {
+  public LogCall.Caller keeper() {
     return new LogCall.Caller(replica.recent().newest(), level);
   }
 
   /** Asks these nodes side by side. The answers are in their order, and lack those that failed. */
-  <Q, A> Map<String, A> ask(List<String> nodes, LogCall<Q, A> call, Q question)
+  public <Q, A> Map<String, A> ask(List<String> nodes, LogCall<Q, A> call, Q question)
       throws InterruptedException {
     var pending = new LinkedHashMap<String, Future<A>>();
     var answers = new LinkedHashMap<String, A>();
@@ -91,7 +97,7 @@ record LogContext(
   }
 
   /** What the members that answer have heard of, or have in their rows. */
-  Map<String, LogCall.Sightings> sightings() throws InterruptedException {
+  public Map<String, LogCall.Sightings> sightings() throws InterruptedException {
     List<String> members = peers.all().stream().map(Member::id).toList();
     return ask(members, LogCall.SIGHTINGS, keeper());
   }

@@ -2,13 +2,14 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.head.HistoryRollback;
 import java.io.IOException;
 import java.util.Objects;
 
 /** An answer that says why a keeper can't do this. Its message is for the operator. */
-final class NotServing extends IOException {
+public final class NotServing extends IOException {
   /** Only an operator can change any but the first two, so that waiting is of no use. */
-  enum Kind {
+  public enum Kind {
     FOR_NOW,
     /** The leader can't start, since a part of the archive is away, or perhaps gone. */
     WITHOUT_ARCHIVE,
@@ -21,37 +22,37 @@ final class NotServing extends IOException {
     DISPLACED
   }
 
-  static final String INIT_ADVICE =
+  public static final String INIT_ADVICE =
       "Only if this cluster is new, run `cutcheck cluster init --server URL`. If it has had data,"
           + " start the nodes that still have it, or rebuild it from a backup";
 
   private final Kind kind;
 
-  NotServing(Kind kind, String why) {
+  public NotServing(Kind kind, String why) {
     super(why);
     this.kind = kind;
   }
 
-  static NotServing forNow(String why) {
+  public static NotServing forNow(String why) {
     return new NotServing(Kind.FOR_NOW, why);
   }
 
-  static NotServing refused(String why) {
+  public static NotServing refused(String why) {
     return new NotServing(Kind.REFUSED, why);
   }
 
-  static NotServing notFounded() {
+  public static NotServing notFounded() {
     return new NotServing(Kind.NOT_FOUNDED, Unavailable.NOT_FOUNDED + ". " + INIT_ADVICE);
   }
 
-  static NotServing of(Exception cause) {
+  public static NotServing of(Exception cause) {
     return cause instanceof NotServing refusal
         ? refusal
         : forNow(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
   }
 
-  /** For a {@link WentBack}, or what the archive has found. */
-  static NotServing stoppedBy(IOException evidence) {
+  /** For a {@link HistoryRollback}, or what the archive has found. */
+  public static NotServing stoppedBy(IOException evidence) {
     String why = evidence.getMessage();
     return switch (evidence instanceof Diverged found ? found.kind() : Diverged.Kind.OTHER_BLOCK) {
       case OTHER_BLOCK ->
@@ -71,17 +72,17 @@ final class NotServing extends IOException {
     };
   }
 
-  static NotServing tooOld(int clusterLevel, int ownLevel) {
+  public static NotServing tooOld(int clusterLevel, int ownLevel) {
     return refused(
         "the catalog has format level %d, and this version reads only up to %d. Run the newer version here"
             .formatted(clusterLevel, ownLevel));
   }
 
-  Kind kind() {
+  public Kind kind() {
     return kind;
   }
 
-  boolean isLasting() {
+  public boolean isLasting() {
     return kind != Kind.FOR_NOW && kind != Kind.WITHOUT_ARCHIVE;
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /** A rebuild has changed nothing. The message says why, and what the operator can do. */
 public final class RebuildRefused extends IOException {
-  RebuildRefused(String message) {
+  public RebuildRefused(String message) {
     super(message);
   }
 }

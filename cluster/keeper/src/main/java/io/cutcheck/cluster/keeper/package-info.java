@@ -6,6 +6,6 @@
  *
  * <p>{@link io.cutcheck.cluster.keeper.CatalogService} is the entry point. {@code CatalogClient} is
  * a node's side and {@code KeeperEndpoints} a keeper's. {@code Leader} starts through {@code
- * Founding} or {@code LeaderStart}, and then runs the {@code CommandLoop}.
+ * ClusterBootstrap} or {@code LeaderStart}, and then runs the {@code CommandLoop}.
  */
 package io.cutcheck.cluster.keeper;

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** What faults do to a node's files, on any file system. */
-final class Folders {
+public final class Folders {
   private Folders() {}
 
   static void delete(Path folder) throws IOException {
@@ -33,7 +33,7 @@ final class Folders {
     }
   }
 
-  static List<Path> files(Path folder) throws IOException {
+  public static List<Path> files(Path folder) throws IOException {
     if (!Files.exists(folder)) {
       return List.of();
     }
@@ -42,7 +42,7 @@ final class Folders {
     }
   }
 
-  static void flipAByte(Path file, RandomGenerator random) throws IOException {
+  public static void flipAByte(Path file, RandomGenerator random) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     if (bytes.length > 0) {
       bytes[random.nextInt(bytes.length)] ^= 0x10;

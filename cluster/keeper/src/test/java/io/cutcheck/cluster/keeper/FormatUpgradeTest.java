@@ -46,7 +46,7 @@ public class FormatUpgradeTest {
     }
   }
 
-  private record OldRows(BiConsumer<Transaction, Row> work) implements Origin {
+  private record OldRows(BiConsumer<Transaction, Row> work) implements InitialRows {
     @Override
     public boolean fill(Target target) throws IOException, InterruptedException {
       target.write(FormatUpgradeTest::addItems);

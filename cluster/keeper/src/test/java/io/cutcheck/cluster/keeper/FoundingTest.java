@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.keeper.head.Arbiter;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -3,6 +3,8 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.keeper.client.CircuitBreaker;
+import io.cutcheck.cluster.keeper.head.Arbiter;
 import io.cutcheck.cluster.peer.FanOut;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.io.IOException;

@@ -457,7 +457,7 @@ class LeaderDutiesTest {
           var mayStart = new AtomicBoolean();
           var stored = new AtomicInteger();
           log.origin =
-              new Origin() {
+              new InitialRows() {
                 @Override
                 public boolean fill(Target target) throws IOException, InterruptedException {
                   if (!mayStart.get()) {

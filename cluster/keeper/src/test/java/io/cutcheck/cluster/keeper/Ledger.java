@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.keeper.upkeep.MembershipRecorder;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -86,7 +87,7 @@ public final class Ledger {
           ClusterState.clock(rows),
           HistoryTable.level(rows),
           HistoryTable.forcedAt(rows),
-          MemberDuty.listed(rows));
+          MembershipRecorder.listed(rows));
     }
   }
 }

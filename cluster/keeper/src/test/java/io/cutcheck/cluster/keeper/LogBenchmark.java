@@ -26,7 +26,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.keeper.Origin.Target;
+import io.cutcheck.cluster.keeper.InitialRows.Target;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.security.Credentials;
 import java.io.IOException;
@@ -51,7 +51,7 @@ import java.util.stream.LongStream;
  * A {@link LogNode} for {@code bench/catalog-log}. It starts the catalog with {@code -Druns} runs,
  * and on request sends an {@code Upload} and a {@code Publish} for run after run.
  */
-final class LogBenchmark implements Origin {
+final class LogBenchmark implements InitialRows {
   private static final int RUNS_A_BATCH = 2000;
   private static final int THREADS = 6;
   private static final String STATUSES = "nnnnhnnnnnnn";

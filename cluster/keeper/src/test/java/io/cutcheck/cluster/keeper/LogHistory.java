@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.keeper.SimulatedLog.Disk;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.keeper.head.Arbiter;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;

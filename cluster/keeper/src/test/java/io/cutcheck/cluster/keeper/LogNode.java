@@ -39,7 +39,7 @@ final class LogNode {
   private final CatalogService service;
   private final List<PeerEndpoint> endpoints = new ArrayList<>();
 
-  LogNode(String[] arguments, Origin origin, Function<CatalogService, PeerEndpoint> further)
+  LogNode(String[] arguments, InitialRows origin, Function<CatalogService, PeerEndpoint> further)
       throws IOException {
     Path data = Files.createDirectories(Path.of(arguments[0]));
     int port = Integer.parseInt(arguments[1]);
@@ -64,7 +64,7 @@ final class LogNode {
     endWithParent();
     new LogNode(
         arguments,
-        Origin.NONE,
+        InitialRows.NONE,
         service -> PeerEndpoint.get("/test/all", _ -> service.catalog().read(new Ledger.All())));
   }
 

@@ -5,6 +5,8 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.keeper.rows.RowDatabase;
+import io.cutcheck.cluster.keeper.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.keeper.rocks.RocksStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.keeper.SimulatedLog.Disk;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
+import io.cutcheck.cluster.keeper.head.Arbiter;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,8 @@ package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.keeper.Arbiter.Versioned;
+import io.cutcheck.cluster.keeper.head.Arbiter;
+import io.cutcheck.cluster.keeper.head.Arbiter.Versioned;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import java.io.IOException;

@@ -62,7 +62,7 @@ final class SimulatedLog {
   final Map<String, Duration> bucketDelays = new HashMap<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
   Optional<Duration> putsAnsweredAfter = Optional.empty();
-  Origin origin = Origin.NONE;
+  InitialRows origin = InitialRows.NONE;
   Consumer<String> afterStart = _ -> {};
   Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
   boolean bySeats;

@@ -10,7 +10,7 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.SuiteSource;
-import io.cutcheck.cluster.keeper.Origin;
+import io.cutcheck.cluster.keeper.InitialRows;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * The tree stays whole until block 1, so after any failure the next leader simply begins again.
  */
-public final class Migration implements Origin {
+public final class Migration implements InitialRows {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
   private static final Duration SHOWN_AFTER = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofSeconds(1);

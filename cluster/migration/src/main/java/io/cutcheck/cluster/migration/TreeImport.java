@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.keeper.Origin.Target;
+import io.cutcheck.cluster.keeper.InitialRows.Target;
 import io.cutcheck.cluster.migration.OldRecords.Run;
 import io.cutcheck.cluster.migration.OldTree.Znode;
 import java.io.IOException;

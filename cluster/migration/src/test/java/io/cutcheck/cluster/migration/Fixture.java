@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.keeper.Origin;
+import io.cutcheck.cluster.keeper.InitialRows;
 import io.cutcheck.cluster.simulation.MemoryBucket;
 import java.io.File;
 import java.io.IOException;
@@ -138,8 +138,8 @@ final class Fixture implements AutoCloseable {
     return rows;
   }
 
-  static Origin.Target into(MemoryRows rows) {
-    return new Origin.Target() {
+  static InitialRows.Target into(MemoryRows rows) {
+    return new InitialRows.Target() {
       @Override
       public void write(Consumer<Transaction> work) {
         var tx = new Transaction(rows, 0);

@@ -1,0 +1,2 @@
+/** The rows in RocksDB. */
+package io.cutcheck.cluster.keeper.rocks;
