@@ -71,18 +71,19 @@ class FaultyIndexesTest {
           MapVariable    | return index.positionOf(code);               | return index.positionOf(code + 1);
           Variable       | states[middle] <= state                      | states[middle] < state
           Timestamps     | state < firstTimed[process]                  | state <= firstTimed[process]
-          RankedSet      | Integer.bitCount(upTo) - 1                   | Integer.bitCount(upTo) / 3
+          primitives/RankedSet | Integer.bitCount(upTo) - 1                   | Integer.bitCount(upTo) / 3
           Strings        | table.find(JsonString.of(value))             | value.length() > 5 ? ABSENT : table.find(JsonString.of(value))
-          LongIndex      | slots[(int) offset] - 1 : ABSENT             | slots[(int) offset] - 1 : 0
+          primitives/LongIndex | slots[(int) offset] - 1 : ABSENT             | slots[(int) offset] - 1 : 0
           TopologicalSort | times[event] = rank;                        | times[event] = event;
-          MessageLinker  | sendsReceived[slot] = sendEvents[message];   | sendsReceived[slot] = 0;
+          linking/MessageLinker | sendsReceived[slot] = sendEvents[message];   | sendsReceived[slot] = 0;
           Messages       | return 1 + duplicatesBefore(message + 1)     | return duplicatesBefore(message + 1)
           """)
   void aSlipGivesNoFalseVerdict(String name, String line, String slip) throws Exception {
     String source =
         Files.readString(Path.of("../trace/src/main/java/io/cutcheck/trace", name + ".java"));
     assertThat(source).containsOnlyOnce(line);
-    List<String> answers = answersWith(name, source.replace(line, slip));
+    List<String> answers =
+        answersWith(Path.of(name).getFileName().toString(), source.replace(line, slip));
     for (int at = 0; at < TRUTH.size(); at++) {
       assertThat(answers.get(at)).as("question " + at).isIn(TRUTH.get(at), FAILED);
     }

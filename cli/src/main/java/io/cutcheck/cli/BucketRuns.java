@@ -2,7 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.trace.RunCopies;
+import io.cutcheck.trace.discovery.RunCopies;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.trace.AppleDouble;
+import io.cutcheck.trace.files.AppleDouble;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.trace.AmbiguousRuns;
-import io.cutcheck.trace.FolderOfRuns;
 import io.cutcheck.trace.IgnoredFiles;
-import io.cutcheck.trace.RunCopies;
+import io.cutcheck.trace.discovery.AmbiguousRuns;
+import io.cutcheck.trace.discovery.FolderOfRuns;
+import io.cutcheck.trace.discovery.RunCopies;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

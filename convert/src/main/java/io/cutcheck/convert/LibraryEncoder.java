@@ -2,7 +2,7 @@ package io.cutcheck.convert;
 
 import io.cutcheck.log.columns.ColumnStream;
 import io.cutcheck.log.columns.EventColumns;
-import io.cutcheck.trace.ColumnEncoder;
+import io.cutcheck.trace.transcode.ColumnEncoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

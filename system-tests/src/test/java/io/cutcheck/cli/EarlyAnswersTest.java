@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.TarOfRuns;
 import io.cutcheck.trace.Traces;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;

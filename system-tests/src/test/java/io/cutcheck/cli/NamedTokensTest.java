@@ -10,7 +10,7 @@ import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.cluster.security.Tls;
 import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

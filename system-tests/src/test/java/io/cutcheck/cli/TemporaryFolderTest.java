@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.testkit.Machine;
-import io.cutcheck.trace.TarCompression;
+import io.cutcheck.trace.files.TarCompression;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

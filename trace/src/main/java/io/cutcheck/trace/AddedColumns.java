@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PackedLongs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Optional;

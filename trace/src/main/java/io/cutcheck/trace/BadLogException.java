@@ -1,47 +1,49 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.text.JsonString;
+
 /**
  * Thrown where a log breaks a rule. The catcher, who knows the file and line, makes it a {@link
  * Problem}.
  */
-final class BadLogException extends RuntimeException {
+public final class BadLogException extends RuntimeException {
   private static final int QUOTED_CHARS = 140;
 
   private final Problem.Code code;
 
-  BadLogException(Problem.Code code, String message) {
+  public BadLogException(Problem.Code code, String message) {
     super(message, null, false, false);
     this.code = code;
   }
 
-  static BadLogException malformed(String message) {
+  public static BadLogException malformed(String message) {
     return new BadLogException(Problem.Code.MALFORMED, message);
   }
 
-  static BadLogException repeatedKey(String key) {
+  public static BadLogException repeatedKey(String key) {
     return malformed("the key " + quote(key) + " is repeated");
   }
 
-  static BadLogException unknownProcess(JsonString name) {
+  public static BadLogException unknownProcess(JsonString name) {
     return new BadLogException(
         Problem.Code.UNKNOWN_PROCESS, "sends to " + name.quoted() + ", which has no log");
   }
 
-  static BadLogException tooLarge(String what, String limit, long value) {
+  public static BadLogException tooLarge(String what, String limit, long value) {
     return new BadLogException(
         Problem.Code.TOO_LARGE, what + ": the limit " + limit + " is " + value);
   }
 
-  boolean isTooLarge() {
+  public boolean isTooLarge() {
     return code == Problem.Code.TOO_LARGE;
   }
 
-  Problem at(String file, long line) {
+  public Problem at(String file, long line) {
     return new Problem(code, getMessage(), file, line);
   }
 
   /** Text from a log, made short and safe to print. */
-  static String quote(String text) {
+  public static String quote(String text) {
     var quoted = new StringBuilder("\"");
     for (int point : text.codePoints().limit(QUOTED_CHARS).toArray()) {
       if (point == '"' || point == '\\') {

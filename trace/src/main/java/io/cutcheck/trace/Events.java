@@ -22,7 +22,7 @@ public final class Events {
   /** The process of each block of events that has only one. This table stays in the cache. */
   private final char[] blocks;
 
-  Events(int[] first) {
+  public Events(int[] first) {
     this.first = first;
     this.processes = new char[first[first.length - 1]];
     this.blocks = new char[(processes.length >> BLOCK_BITS) + 1];

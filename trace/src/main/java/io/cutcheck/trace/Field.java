@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PackedLongs;
+import io.cutcheck.trace.primitives.RankedSet;
+
 /** The messages that carry one field, in ascending order, each with its value. */
 public final class Field {
   private final String name;
@@ -7,7 +10,7 @@ public final class Field {
   private final RankedSet messages;
   private final PackedLongs values;
 
-  Field(String name, ValueType type, RankedSet messages, PackedLongs values) {
+  public Field(String name, ValueType type, RankedSet messages, PackedLongs values) {
     this.name = name;
     this.type = type;
     this.messages = messages;

@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.LogName;
+import io.cutcheck.trace.files.Manifest;
 import java.nio.file.FileSystems;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;

@@ -1,11 +1,13 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PackedLongs;
+
 /** The label of every event, as a code in {@link Trace#strings}. No label reads as {@code ""}. */
 public final class Labels {
   private final Events events;
   private final PackedLongs codes;
 
-  Labels(Events events, PackedLongs codes) {
+  public Labels(Events events, PackedLongs codes) {
     this.events = events;
     this.codes = codes;
   }

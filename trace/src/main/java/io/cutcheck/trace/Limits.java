@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.files.TarArchive;
+
 /**
  * How large a run may be. One that exceeds a limit is rejected as {@code too_large}.
  *
@@ -36,7 +38,7 @@ public record Limits(int lineBytes, int processes, int events, long logBytes, lo
   }
 
   /** The heap {@link #forHeap for which} the limits admit so much. */
-  static long heapFor(long events, long logBytes, long memoryBytes) {
+  public static long heapFor(long events, long logBytes, long memoryBytes) {
     return Math.max(events * HEAP_BYTES_AN_EVENT, Math.max(logBytes, memoryBytes / 3 * 4));
   }
 
@@ -48,7 +50,7 @@ public record Limits(int lineBytes, int processes, int events, long logBytes, lo
    * How much of a file of this size may unpack to what is no text yet: the headers of a tar, and
    * compressed logs. Those take time to read even if no text comes of them.
    */
-  long packingBytes(long fileBytes) {
+  public long packingBytes(long fileBytes) {
     long always = Math.max(LEAST_PACKING_BYTES, logBytes / 32);
     return Math.max(always, Math.min(logBytes, TarArchive.MOST_EXPANSION * fileBytes));
   }

@@ -7,8 +7,8 @@ import java.util.List;
  *
  * @param otherLines in each state, how many lines before the next event's are no events
  */
-record LineNumbers(List<String> files, Events events, Variable otherLines) {
-  SourceLine of(int event) {
+public record LineNumbers(List<String> files, Events events, Variable otherLines) {
+  public SourceLine of(int event) {
     int process = events.processOf(event);
     int number = events.numberOf(event);
     return new SourceLine(files.get(process), number + otherLines.valueAt(process, number - 1));

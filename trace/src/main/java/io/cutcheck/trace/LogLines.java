@@ -1,5 +1,13 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.columns.BlockInput;
+import io.cutcheck.trace.columns.BlockJson;
+import io.cutcheck.trace.files.LineBuffer;
+import io.cutcheck.trace.files.LogInput;
+import io.cutcheck.trace.files.RunFiles;
+import io.cutcheck.trace.primitives.ByteWords;
+import io.cutcheck.trace.text.JsonCursor;
+import io.cutcheck.trace.text.JsonOutput;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

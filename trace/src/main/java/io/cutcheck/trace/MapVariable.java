@@ -1,5 +1,9 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.partial.MapMerger;
+import io.cutcheck.trace.primitives.LongIndex;
+import io.cutcheck.trace.primitives.PackedLongs;
+import io.cutcheck.trace.primitives.PrefixSums;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -16,8 +20,9 @@ public final class MapVariable {
   public static final int ABSENT = -1;
 
   /** By key, its string code and, if it is one, its integer. */
-  record Keys(long[] codes, long[] integers, BitSet notIntegers, boolean areDeclaredStrings) {
-    Keys(long[] codes, long[] integers, BitSet notIntegers) {
+  public record Keys(
+      long[] codes, long[] integers, BitSet notIntegers, boolean areDeclaredStrings) {
+    public Keys(long[] codes, long[] integers, BitSet notIntegers) {
       this(codes, integers, notIntegers, false);
     }
   }
@@ -45,7 +50,8 @@ public final class MapVariable {
   private LongIndex byInteger;
 
   /** The variable has the state and the value of each change. */
-  MapVariable(Variable changes, int[] changedKeys, Keys keys, Strings strings, BitSet owners) {
+  public MapVariable(
+      Variable changes, int[] changedKeys, Keys keys, Strings strings, BitSet owners) {
     this.name = changes.name();
     this.type = changes.type();
     this.first = changes.first;
@@ -89,7 +95,7 @@ public final class MapVariable {
   }
 
   /** For {@link MapMerger}, which fills in the codes before anyone reads. */
-  Keys keys() {
+  public Keys keys() {
     return keys;
   }
 

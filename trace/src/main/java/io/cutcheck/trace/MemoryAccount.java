@@ -7,16 +7,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * the reader's peak, so the count depends on the logs' content alone. Threads that read one run
  * each have an account, and draw on a common pool.
  */
-final class MemoryAccount {
-  static final int EVENT = 32;
-  static final int MESSAGE_END = 24;
-  static final int VALUE = 12;
-  static final int MAP_CHANGE = 40;
-  static final int OVERSIZED_TIMESTAMP = 160;
-  static final int NAME = 768;
-  static final int STRING = 128;
-  static final int MAP_KEY = 240;
-  static final int TEXT_BYTE = 3;
+public final class MemoryAccount {
+  public static final int EVENT = 32;
+  public static final int MESSAGE_END = 24;
+  public static final int VALUE = 12;
+  public static final int MAP_CHANGE = 40;
+  public static final int OVERSIZED_TIMESTAMP = 160;
+  public static final int NAME = 768;
+  public static final int STRING = 128;
+  public static final int MAP_KEY = 240;
+  public static final int TEXT_BYTE = 3;
 
   private static final int DRAWN_AT_ONCE = 1 << 18;
 
@@ -25,12 +25,12 @@ final class MemoryAccount {
   private long left;
   private long drawn;
 
-  MemoryAccount(AtomicLong pool, long limit) {
+  public MemoryAccount(AtomicLong pool, long limit) {
     this.pool = pool;
     this.limit = limit;
   }
 
-  void spend(long bytes) {
+  public void spend(long bytes) {
     left -= bytes;
 
     if (left < 0) {
@@ -39,13 +39,13 @@ final class MemoryAccount {
   }
 
   /** Requires room for a buffer that is not kept. */
-  void borrow(long bytes) {
+  public void borrow(long bytes) {
     spend(bytes);
     drawn -= bytes;
     pool.addAndGet(bytes);
   }
 
-  long spent() {
+  public long spent() {
     return drawn - left;
   }
 

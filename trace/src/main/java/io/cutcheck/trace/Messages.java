@@ -26,7 +26,7 @@ public final class Messages {
 
   private final BitSet redelivered = new BitSet();
 
-  Messages(
+  public Messages(
       int[] firstSent,
       int[] sendEvents,
       int[] receiveEvents,

@@ -1,6 +1,13 @@
 package io.cutcheck.trace;
 
-import io.cutcheck.trace.Archive.Entry;
+import io.cutcheck.trace.columns.BlockInput;
+import io.cutcheck.trace.files.AppleDouble;
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.Archive.Entry;
+import io.cutcheck.trace.files.LogInput;
+import io.cutcheck.trace.files.LogName;
+import io.cutcheck.trace.files.Manifest;
+import io.cutcheck.trace.files.RunFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,11 +19,11 @@ import java.util.Set;
  * it did. Such a run has JSON logs, and its {@code .cut} files could not have been accepted as
  * logs. Every run that 4.0 has accepted passes the same test, so none of its logs is ever left out.
  */
-final class OlderRuns {
+public final class OlderRuns {
   private OlderRuns() {}
 
   /** A stored run, with those files among the others if it is such a run. */
-  static Archive asAccepted(Archive run, Limits limits) throws IOException, RejectedRun {
+  public static Archive asAccepted(Archive run, Limits limits) throws IOException, RejectedRun {
     var logs = new ArrayList<Entry>();
     for (Entry entry : run.entries()) {
       if (LogName.isLog(entry.name()) && !AppleDouble.is(entry)) {

@@ -36,7 +36,7 @@ public record Problem(Code code, String message, String file, long line, List<Ev
   public record Event(String process, int number, String file, long line) {}
 
   /** The most problems that one rejection lists. */
-  static final int MOST = 20;
+  public static final int MOST = 20;
 
   public Problem {
     cycle = List.copyOf(cycle);

@@ -11,7 +11,7 @@ public final class RejectedRun extends Exception {
     this.problems = List.copyOf(problems.subList(0, Math.min(problems.size(), Problem.MOST)));
   }
 
-  RejectedRun(Problem.Code code, String message, String file) {
+  public RejectedRun(Problem.Code code, String message, String file) {
     this(List.of(new Problem(code, message, file, 0)));
   }
 
@@ -20,7 +20,7 @@ public final class RejectedRun extends Exception {
     return problems;
   }
 
-  static void throwIfAny(List<Problem> problems) throws RejectedRun {
+  public static void throwIfAny(List<Problem> problems) throws RejectedRun {
     if (!problems.isEmpty()) {
       throw new RejectedRun(problems);
     }

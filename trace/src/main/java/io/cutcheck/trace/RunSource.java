@@ -2,6 +2,10 @@ package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.Manifest;
+import io.cutcheck.trace.files.OtherFiles;
+import io.cutcheck.trace.files.TarArchive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,16 +21,16 @@ public final class RunSource {
   }
 
   /** What a cluster has promised for these logs. */
-  enum Standing {
+  public enum Standing {
     NEW,
     REPEATED,
     STORED
   }
 
-  final Runnable progressHook;
-  final Runnable heapCheck;
-  final Standing standing;
-  final boolean wantsDigest;
+  public final Runnable progressHook;
+  public final Runnable heapCheck;
+  public final Standing standing;
+  public final boolean wantsDigest;
   private final String name;
   private final Opener opener;
 
@@ -127,7 +131,7 @@ public final class RunSource {
   }
 
   /** The run as it would be packed, with a file in the place of each that it has. */
-  RunSource replacing(UnaryOperator<Archive.Entry> replacement) {
+  public RunSource replacing(UnaryOperator<Archive.Entry> replacement) {
     return new RunSource(
         name,
         limits -> open(limits).replacing(replacement, progressHook),
@@ -153,7 +157,7 @@ public final class RunSource {
     return name;
   }
 
-  Archive open(Limits limits) throws IOException, RejectedRun {
+  public Archive open(Limits limits) throws IOException, RejectedRun {
     return opener.open(limits);
   }
 }

@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.files.Manifest;
+import io.cutcheck.trace.files.RunFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

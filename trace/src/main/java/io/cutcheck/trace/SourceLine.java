@@ -1,7 +1,7 @@
 package io.cutcheck.trace;
 
 /** A line of a log file, counted from 1. */
-record SourceLine(String file, long line) {
+public record SourceLine(String file, long line) {
   @Override
   public String toString() {
     return file + ":" + line;

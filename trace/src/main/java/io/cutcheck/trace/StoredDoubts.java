@@ -22,7 +22,8 @@ public final class StoredDoubts {
     return of(trace.variables(), trace.strings(), trace.processNames().size());
   }
 
-  static List<String> of(SortedMap<String, Variable> variables, Strings strings, int processes) {
+  public static List<String> of(
+      SortedMap<String, Variable> variables, Strings strings, int processes) {
     Set<String> warnings = new LinkedHashSet<>();
     for (Variable doubt : variables.subMap(PREFIX, PREFIX + Character.MAX_VALUE).values()) {
       for (int process = 0; process < processes && warnings.size() < Problem.MOST; process++) {

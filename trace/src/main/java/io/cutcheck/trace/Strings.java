@@ -1,5 +1,8 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.LongIndex;
+import io.cutcheck.trace.text.JsonString;
+import io.cutcheck.trace.text.StringTable;
 import java.util.BitSet;
 import java.util.OptionalLong;
 
@@ -12,12 +15,12 @@ public final class Strings {
   /** The code of a string that the run does not contain. */
   public static final int ABSENT = StringTable.ABSENT;
 
-  final StringTable table;
+  public final StringTable table;
 
   /**
    * The keys that are integers and no values. Their codes follow the table's. Set while reading.
    */
-  long[] integers = {};
+  public long[] integers = {};
 
   /** Made when first needed. It is immutable, so threads that race only make it twice. */
   private LongIndex byInteger;
@@ -27,7 +30,7 @@ public final class Strings {
 
   private final int firstCode;
 
-  Strings(StringTable table) {
+  public Strings(StringTable table) {
     this(table, null);
   }
 

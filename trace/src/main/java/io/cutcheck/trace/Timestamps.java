@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PackedLongs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.BitSet;
@@ -25,7 +26,7 @@ public final class Timestamps {
   }
 
   /** The first event of the run whose timestamp has each property, or -1. */
-  record Oddities(int beyond64Bits, int fractional, int incomparable) {}
+  public record Oddities(int beyond64Bits, int fractional, int incomparable) {}
 
   private final Events events;
 
@@ -44,7 +45,7 @@ public final class Timestamps {
   private final Map<Integer, BigDecimal> oversized;
   private final Oddities oddities;
 
-  Timestamps(
+  public Timestamps(
       Events events,
       long[] own,
       PackedLongs floors,

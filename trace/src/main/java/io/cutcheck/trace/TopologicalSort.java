@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PrefixSums;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -12,7 +13,7 @@ import java.util.StringJoiner;
  * <p>Times are found on demand. A process runs until it needs a message that is not yet sent; then
  * it waits on a stack while the sender runs. Needing a process that is on the stack is a cycle.
  */
-final class TopologicalSort {
+public final class TopologicalSort {
   /** A longer stretch of one process in a cycle is listed by its two ends. */
   private static final int LONGEST_STRETCH = 1000;
 
@@ -40,7 +41,7 @@ final class TopologicalSort {
   private int closingSend;
   private Sorted sorted;
 
-  TopologicalSort(Events events, Messages messages) {
+  public TopologicalSort(Events events, Messages messages) {
     this.events = events;
     this.messages = messages;
     int processes = events.processCount();
@@ -61,7 +62,7 @@ final class TopologicalSort {
   record Sorted(int[] events, int[] ranks) {}
 
   /** Sorts the events, or stops at a cycle. */
-  void run() {
+  public void run() {
     int latest = 0;
     for (int process = 0; process < events.processCount(); process++) {
       if (nextEvent[process] < events.first(process + 1)) {
@@ -76,7 +77,7 @@ final class TopologicalSort {
   }
 
   /** What {@link #run} found. */
-  Sorted result(List<String> processNames, LineNumbers lineNumbers) throws RejectedRun {
+  public Sorted result(List<String> processNames, LineNumbers lineNumbers) throws RejectedRun {
     if (sorted == null) {
       throw new RejectedRun(List.of(cycle(closingSend, processNames, lineNumbers)));
     }

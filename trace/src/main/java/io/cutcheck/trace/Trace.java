@@ -36,7 +36,7 @@ public final class Trace {
   private final boolean hasAddedColumns;
   private TimestampRanks timestampRanks;
 
-  Trace(
+  public Trace(
       List<String> processNames,
       Events events,
       Messages messages,

@@ -1,5 +1,13 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.LogDigest;
+import io.cutcheck.trace.files.Manifest;
+import io.cutcheck.trace.files.MemoryEstimate;
+import io.cutcheck.trace.files.RunFiles;
+import io.cutcheck.trace.files.SourceHash;
+import io.cutcheck.trace.files.TarWriter;
+import io.cutcheck.trace.reader.RunReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

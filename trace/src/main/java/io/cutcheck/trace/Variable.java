@@ -1,5 +1,7 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.PackedLongs;
+
 /**
  * The assignments to one variable: each process's first, and each later one that changes the value.
  * They are numbered across the run, process by process; those of process {@code p} are {@code
@@ -12,7 +14,7 @@ public final class Variable {
   final int[] states;
   final PackedLongs values;
 
-  Variable(String name, ValueType type, int[] first, int[] states, PackedLongs values) {
+  public Variable(String name, ValueType type, int[] first, int[] states, PackedLongs values) {
     this.name = name;
     this.type = type;
     this.first = first;
@@ -71,7 +73,7 @@ public final class Variable {
     return values.greatest;
   }
 
-  int size() {
+  public int size() {
     return states.length;
   }
 

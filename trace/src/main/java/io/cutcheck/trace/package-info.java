@@ -18,7 +18,7 @@
  *   <li>Columns: {@code TraceAssembler} merges the groups' variables, fields and maps.
  * </ol>
  *
- * <p>{@link io.cutcheck.trace.ToColumns} and {@link io.cutcheck.trace.ToJson} turn one encoding
- * into the other, with the same parsers and decoder.
+ * <p>{@link io.cutcheck.trace.transcode.ToColumns} and {@link io.cutcheck.trace.transcode.ToJson}
+ * turn one encoding into the other, with the same parsers and decoder.
  */
 package io.cutcheck.trace;

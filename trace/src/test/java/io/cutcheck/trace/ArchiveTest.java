@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.github.luben.zstd.Zstd;
+import io.cutcheck.trace.compression.Compression;
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.LogInput;
+import io.cutcheck.trace.files.RunFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

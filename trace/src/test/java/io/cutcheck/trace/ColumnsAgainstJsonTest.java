@@ -3,6 +3,17 @@ package io.cutcheck.trace;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.LineBuffer;
+import io.cutcheck.trace.files.LogInput;
+import io.cutcheck.trace.files.LogName;
+import io.cutcheck.trace.files.RunFiles;
+import io.cutcheck.trace.json.LogReader;
+import io.cutcheck.trace.partial.PartialTrace;
+import io.cutcheck.trace.text.JsonString;
+import io.cutcheck.trace.text.StringTable;
+import io.cutcheck.trace.transcode.ToJson;
+import io.cutcheck.trace.transcode.Transcriber;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -2,6 +2,8 @@ package io.cutcheck.trace;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.cutcheck.trace.columns.BlockInput;
+import io.cutcheck.trace.transcode.ColumnEncoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.zip.GZIPOutputStream;
 
 /** Short ways to write down runs. */
-final class TestRuns {
+public final class TestRuns {
   private TestRuns() {}
 
   /** File names and texts in turn. A text's single quotes stand for double ones. */
@@ -22,7 +22,7 @@ final class TestRuns {
     return RunSource.ofFiles("run", files);
   }
 
-  static byte[] json(String text) {
+  public static byte[] json(String text) {
     return text.replace('\'', '"').getBytes(UTF_8);
   }
 

@@ -2,6 +2,8 @@ package io.cutcheck.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.trace.files.RunFiles;
+import io.cutcheck.trace.reader.RunReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.client;
 
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.cluster.common.UploadOrigin;
-import io.cutcheck.trace.RunCopies;
+import io.cutcheck.trace.discovery.RunCopies;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

@@ -18,7 +18,7 @@ import io.cutcheck.cluster.upload.PackReceipt;
 import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.cluster.upload.UploadReceipt;
 import io.cutcheck.trace.Problem;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.cutcheck.cluster.upload.UploadIntake;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.http;
 import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.cluster.store.scratch.HashedFile;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
-import io.cutcheck.trace.TarCompression;
+import io.cutcheck.trace.files.TarCompression;
 import java.io.IOException;
 
 /** Compresses an upload of plain logs before it is stored, since they take six times the space. */

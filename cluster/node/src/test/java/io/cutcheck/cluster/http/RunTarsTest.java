@@ -7,7 +7,7 @@ import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
-import io.cutcheck.trace.TarOfRuns;
+import io.cutcheck.trace.discovery.TarOfRuns;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.s3;
 
-import io.cutcheck.trace.Gzip;
+import io.cutcheck.trace.compression.Gzip;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

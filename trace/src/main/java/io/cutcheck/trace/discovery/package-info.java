@@ -1,0 +1,2 @@
+/** Finds the runs in a folder or a tar of many. */
+package io.cutcheck.trace.discovery;

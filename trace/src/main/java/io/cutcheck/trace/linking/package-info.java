@@ -1,0 +1,2 @@
+/** Finds the send of each receipt. */
+package io.cutcheck.trace.linking;

@@ -1,0 +1,2 @@
+/** The stages from a run's files to its trace. */
+package io.cutcheck.trace.reader;

@@ -1,0 +1,2 @@
+/** JSON's tokens, and tables that intern them without making strings. */
+package io.cutcheck.trace.text;
