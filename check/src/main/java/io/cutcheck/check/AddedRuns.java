@@ -9,12 +9,13 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.trace.AddedColumns;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.derive.ComputedColumns;
 import io.cutcheck.verify.derive.DerivedColumns;
 import io.cutcheck.verify.run.Run;
 
 /**
- * Gives a run the columns that a question adds. The engine and the checker each compute them, and
- * must agree.
+ * Gives a run the columns that a question adds. The engine computes them and makes the run, which
+ * the checker holds against the values that it has computed itself.
  */
 final class AddedRuns {
   private AddedRuns() {}
@@ -33,28 +34,26 @@ final class AddedRuns {
       long steps = Additions.mostSteps(run.events());
       var own = new AddedColumns(run.trace());
       Deriver.derive(question, own, Meter.of(steps, safePoint));
-      AddedColumns second = own.sibling();
       try {
-        DerivedColumns.derive(run, question, second, Meter.of(steps, safePoint));
+        run =
+            agreed(own, DerivedColumns.derive(run, question, Meter.of(steps, safePoint)), question);
       } catch (ArithmeticException e) {
         throw DerivedFit.overflow(question.query());
       }
-      run = Run.audited(agreed(own, second, question));
     }
     if (additions.counted().isEmpty()) {
       return run.trace();
     }
     var own = new AddedColumns(run.trace());
     Deriver.listValues(additions, own);
-    AddedColumns second = own.sibling();
-    DerivedColumns.listValues(run, additions, second);
-    return agreed(own, second, question);
+    return agreed(own, DerivedColumns.listValues(run, additions), question).trace();
   }
 
-  private static Trace agreed(AddedColumns own, AddedColumns second, Question question) {
-    if (own.difference(second).orElse(null) instanceof String name) {
+  private static Run agreed(AddedColumns own, ComputedColumns second, Question question) {
+    Run extended = Run.audited(own.build());
+    if (second.differenceFrom(extended).orElse(null) instanceof String name) {
       throw new Unconfirmed(question, "derive", "it computes other values for " + Json.quote(name));
     }
-    return own.build();
+    return extended;
   }
 }

@@ -32,6 +32,7 @@ import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.UnsetKeys;
 import io.cutcheck.verify.Verifier;
+import io.cutcheck.verify.formula.MailAudit;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
@@ -125,6 +126,7 @@ public final class Checker {
   public Verdict check(Question asked, CheckOptions options) {
     Question question = asked.on(trace);
     long start = nanoTime.getAsLong();
+    MailAudit.require(question.query());
     Verdict verdict = answerOnItsRun(question, options, true);
     return verdict.withStat("millis", millisSince(start));
   }

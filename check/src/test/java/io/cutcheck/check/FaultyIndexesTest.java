@@ -83,7 +83,11 @@ class FaultyIndexesTest {
         Files.readString(Path.of("../trace/src/main/java/io/cutcheck/trace", name + ".java"));
     assertThat(source).containsOnlyOnce(line);
     List<String> answers =
-        answersWith(Path.of(name).getFileName().toString(), source.replace(line, slip));
+        answersWith(
+            Path.of(name).getFileName().toString(),
+            source.replace(line, slip),
+            Answers.class,
+            classes);
     for (int at = 0; at < TRUTH.size(); at++) {
       assertThat(answers.get(at)).as("question " + at).isIn(TRUTH.get(at), FAILED);
     }
@@ -93,7 +97,8 @@ class FaultyIndexesTest {
   }
 
   @SuppressWarnings("unchecked")
-  private List<String> answersWith(String name, String source) throws Exception {
+  static List<String> answersWith(String name, String source, Class<?> asking, Path classes)
+      throws Exception {
     Path file = Files.writeString(classes.resolve(name + ".java"), source);
     String classPath = System.getProperty("java.class.path");
     assertThat(
@@ -115,7 +120,7 @@ class FaultyIndexesTest {
     }
     try (var copy =
         new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-      Object answers = copy.loadClass(Answers.class.getName()).getConstructor().newInstance();
+      Object answers = copy.loadClass(asking.getName()).getConstructor().newInstance();
       return ((Callable<List<String>>) answers).call();
     }
   }

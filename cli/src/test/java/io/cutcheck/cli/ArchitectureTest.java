@@ -33,7 +33,7 @@ class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.cutcheck");
 
-  /** Plain columns, audited indexes, a hash table, and what it takes to read or extend a run. */
+  /** Plain columns, audited indexes, a hash table, and what it takes to read a run. */
   private static final String SHARED_WITH_THE_CHECKER =
       """
       (?x) (Variable|MapVariable|Field|Strings):(name|type|size|get|first|state|value|message
@@ -49,8 +49,16 @@ class ArchitectureTest {
               |timestampRanks|timestamps|variables)
       | (HybridTable|ValueType|Traces|RunSource|IgnoredFiles|Limits|RejectedRun|Problem|Code
         |StoredDoubts):.*
-      | AddedColumns?:(<init>|add|assign|build|put|remove|size|strings) | Strings:add
-      | Trace:hasAddedColumns | MapVariable:hasDeclaredStringKeys
+      """;
+
+  /**
+   * Only the first class may have columns added, and it audits the run that comes back. That audit
+   * covers the flag which the second reads.
+   */
+  private static final String SHARED_UNDER_AUDIT =
+      """
+      (?x) ComputedColumns>(AddedColumns?:(<init>|add|assign|build|put|remove|strings)|Strings:add)
+      | MapChanges>MapVariable:hasDeclaredStringKeys
       """;
 
   @Test
@@ -126,9 +134,14 @@ class ArchitectureTest {
                 "it is more than a plain column",
                 (JavaAccess<?> access) ->
                     access.getTargetOwner().getPackageName().startsWith("io.cutcheck.trace")
-                        && !(access.getTargetOwner().getSimpleName() + ":" + access.getName())
-                            .matches(SHARED_WITH_THE_CHECKER)))
+                        && !targetOf(access).matches(SHARED_WITH_THE_CHECKER)
+                        && !(access.getOriginOwner().getSimpleName() + ">" + targetOf(access))
+                            .matches(SHARED_UNDER_AUDIT)))
         .check(PRODUCT);
+  }
+
+  private static String targetOf(JavaAccess<?> access) {
+    return access.getTargetOwner().getSimpleName() + ":" + access.getName();
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.cutcheck.trace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongComparator;
-import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -25,7 +24,6 @@ public final class AddedColumn {
   final LongArrayList values = new LongArrayList();
   final LongArrayList keys = new LongArrayList();
   final BitSet removals = new BitSet();
-  private int sortedSize;
 
   AddedColumn(String name, ValueType type, ValueType keyType, int processes) {
     this.name = name;
@@ -65,10 +63,6 @@ public final class AddedColumn {
 
   /** Sorts the changes of each event by key. */
   void sort(LongComparator order) {
-    if (sortedSize == size()) {
-      return;
-    }
-    sortedSize = size();
     int[] first = firsts();
     for (int process = 0; keyType != null && process < ends.length; process++) {
       for (int from = first[process], to = from; from < first[process + 1]; from = to) {
@@ -89,16 +83,5 @@ public final class AddedColumn {
     boolean isRemoval = removals.get(one);
     removals.set(one, removals.get(other));
     removals.set(other, isRemoval);
-  }
-
-  boolean isSameAs(AddedColumn other) {
-    return other != null
-        && type == other.type
-        && keyType == other.keyType
-        && Arrays.equals(ends, other.ends)
-        && states.equals(other.states)
-        && values.equals(other.values)
-        && keys.equals(other.keys)
-        && removals.equals(other.removals);
   }
 }

@@ -3,12 +3,10 @@ package io.cutcheck.trace;
 import io.cutcheck.trace.primitives.PackedLongs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Gives a run further variables and maps, as if they had been logged. The trace that results
@@ -22,19 +20,8 @@ public final class AddedColumns {
   private final SortedMap<String, AddedColumn> columns = new TreeMap<>();
 
   public AddedColumns(Trace trace) {
-    this(trace, trace.strings().extensible());
-  }
-
-  private AddedColumns(Trace trace, Strings strings) {
     this.trace = trace;
-    this.strings = strings;
-  }
-
-  /**
-   * An empty one with the same codes for strings, which can be {@linkplain #difference compared}.
-   */
-  public AddedColumns sibling() {
-    return new AddedColumns(trace, strings);
+    this.strings = trace.strings().extensible();
   }
 
   public Trace trace() {
@@ -57,19 +44,6 @@ public final class AddedColumns {
       throw new IllegalArgumentException("the run has a variable " + name + " already");
     }
     return column;
-  }
-
-  /** The name of a column that a sibling has otherwise, if there is one. */
-  public Optional<String> difference(AddedColumns sibling) {
-    sort();
-    sibling.sort();
-    return Stream.concat(columns.keySet().stream(), sibling.columns.keySet().stream())
-        .distinct()
-        .filter(
-            name ->
-                !columns.containsKey(name)
-                    || !columns.get(name).isSameAs(sibling.columns.get(name)))
-        .findFirst();
   }
 
   private void sort() {

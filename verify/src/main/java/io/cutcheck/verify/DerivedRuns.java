@@ -5,7 +5,6 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.fit.DerivedFit;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
-import io.cutcheck.trace.AddedColumns;
 import io.cutcheck.verify.derive.DerivedColumns;
 import io.cutcheck.verify.limits.MeteredCache;
 import io.cutcheck.verify.run.Run;
@@ -32,12 +31,12 @@ final class DerivedRuns {
    * @throws OutOfSteps if they are too much work
    */
   Verifier of(Question question) {
-    return question.query().additions().isEmpty() || logged.run().trace().hasAddedColumns()
+    return question.query().additions().isEmpty()
         ? logged
         : latest.get(
             Additions.keyOf(question),
             Meter.unlimited(),
-            _ -> new Verifier(extended(question), steps));
+            _ -> new Verifier(extended(question), steps, true));
   }
 
   private Run extended(Question question) {
@@ -45,23 +44,15 @@ final class DerivedRuns {
     Additions additions = question.query().additions();
     if (!additions.derived().isEmpty()) {
       DerivedFit.require(question, run.trace());
-      var added = new AddedColumns(run.trace());
+      Meter meter = Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT);
       try {
-        DerivedColumns.derive(
-            run,
-            question,
-            added,
-            Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT));
+        run = DerivedColumns.derive(run, question, meter).extendedRun();
       } catch (ArithmeticException _) {
         throw DerivedFit.overflow(question.query());
       }
-      run = Run.audited(added.build());
     }
-    if (additions.counted().isEmpty()) {
-      return run;
-    }
-    var values = new AddedColumns(run.trace());
-    DerivedColumns.listValues(run, additions, values);
-    return Run.audited(values.build());
+    return additions.counted().isEmpty()
+        ? run
+        : DerivedColumns.listValues(run, additions).extendedRun();
   }
 }

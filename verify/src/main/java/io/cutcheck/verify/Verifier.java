@@ -23,6 +23,7 @@ import io.cutcheck.query.proof.Bindings;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
+import io.cutcheck.verify.formula.MailAudit;
 import io.cutcheck.verify.graph.CheckScope;
 import io.cutcheck.verify.graph.HistoryCheck;
 import io.cutcheck.verify.graph.PublishedBinding;
@@ -64,7 +65,7 @@ public final class Verifier {
   private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
   private final long steps;
   private final long freeSteps;
-  private final DerivedRuns derived;
+  private final Optional<DerivedRuns> derived;
 
   /** What the checker found before publishing, and the proof with any gap written into it. */
   public record Certificate(Finding finding, Proof proof) {}
@@ -74,10 +75,17 @@ public final class Verifier {
   }
 
   Verifier(Run run, long steps) {
+    this(run, steps, false);
+  }
+
+  /**
+   * @param isExtended whether the run has the columns that its questions add
+   */
+  Verifier(Run run, long steps, boolean isExtended) {
     this.run = run;
     this.joins = new JoinChecker(run);
     this.steps = Math.min(steps, Long.MAX_VALUE / 8);
-    this.derived = new DerivedRuns(this, steps);
+    this.derived = isExtended ? Optional.empty() : Optional.of(new DerivedRuns(this, steps));
     this.freeSteps =
         Math.min(steps, CheckerLimits.FREE_STEPS)
             + CheckerLimits.FREE_STEPS_AN_EVENT * ((long) run.events() + run.messages());
@@ -90,7 +98,7 @@ public final class Verifier {
    * @throws OutOfSteps if they are too much work
    */
   Verifier on(Question question) {
-    return derived.of(question);
+    return derived.map(it -> it.of(question)).orElse(this);
   }
 
   /** Its view of the run, whose lookups others may share. */
@@ -198,6 +206,7 @@ public final class Verifier {
     List<Binding> hints;
     try {
       query = Queries.parse(verdict.expanded());
+      MailAudit.require(query);
       Verifier extended = on(Question.of(verdict.name(), query).withUnset(unset));
       if (!extended.equals(this)) {
         return extended.verify(verdict, withProofs, unset);

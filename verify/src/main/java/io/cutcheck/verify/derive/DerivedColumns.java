@@ -4,10 +4,9 @@ import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
-import io.cutcheck.trace.AddedColumn;
-import io.cutcheck.trace.AddedColumns;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
@@ -35,9 +34,9 @@ public final class DerivedColumns {
   private final List<Runnable> starts = new ArrayList<>();
   private final List<Runnable> steps = new ArrayList<>();
 
-  private DerivedColumns(Run run, Question question, AddedColumns added, Meter meter) {
+  private DerivedColumns(Run run, Question question, Meter meter) {
     replay = new LogReplay(run, question.unset());
-    compiler = new RuleCompiler(replay, added.strings(), meter, Map.of());
+    compiler = new RuleCompiler(replay, meter, Map.of());
   }
 
   /**
@@ -46,14 +45,15 @@ public final class DerivedColumns {
    * @throws ArithmeticException if a value leaves 64 bits
    * @throws OutOfSteps if the meter runs out first
    */
-  public static void derive(Run run, Question question, AddedColumns added, Meter meter) {
+  public static ComputedColumns derive(Run run, Question question, Meter meter) {
     run.auditOrder();
-    var columns = new DerivedColumns(run, question, added, meter);
+    var columns = new DerivedColumns(run, question, meter);
     List<DerivedVariable> variables = question.query().additions().derived();
     variables.forEach(it -> columns.replay.declare(it.name(), it.type()));
+    List<ComputedColumn> computed = new ArrayList<>();
     for (DerivedVariable variable : variables) {
-      AddedColumn column =
-          added.add(variable.name(), variable.type().value(), variable.type().key());
+      var column = new ComputedColumn(variable.name(), variable.type());
+      computed.add(column);
       if (variable.step().isPresent()) {
         columns.addPlain(variable, column);
       } else {
@@ -69,9 +69,10 @@ public final class DerivedColumns {
             step.run();
           }
         });
+    return new ComputedColumns(run, computed);
   }
 
-  private void addPlain(DerivedVariable variable, AddedColumn column) {
+  private void addPlain(DerivedVariable variable, ComputedColumn column) {
     ReplayedValue value = replay.named(variable.name());
     long initial = compiler.number(variable.initial()).getAsLong();
     LongSupplier step = compiler.number(variable.step().orElseThrow());
@@ -89,7 +90,7 @@ public final class DerivedColumns {
         });
   }
 
-  private void addMap(DerivedVariable variable, AddedColumn column) {
+  private void addMap(DerivedVariable variable, ComputedColumn column) {
     ReplayedValue map = replay.named(variable.name());
     var lost = new LongLinkedOpenHashSet();
     var taken = new Long2LongLinkedOpenHashMap();
@@ -163,8 +164,8 @@ public final class DerivedColumns {
     if (!areTexts) {
       return Math.max(one, other);
     }
-    String a = compiler.strings().get(one);
-    String b = compiler.strings().get(other);
+    String a = replay.run.text(one);
+    String b = replay.run.text(other);
     int at = 0;
     while (at < Math.min(a.length(), b.length()) && a.codePointAt(at) == b.codePointAt(at)) {
       at += Character.charCount(a.codePointAt(at));
@@ -178,7 +179,8 @@ public final class DerivedColumns {
    * For each column that a {@code distinct} counts and that the run has: its values and its zero,
    * as keys of the first process.
    */
-  public static void listValues(Run run, Additions additions, AddedColumns added) {
+  public static ComputedColumns listValues(Run run, Additions additions) {
+    List<ComputedColumn> computed = new ArrayList<>();
     for (Map.Entry<String, Expr> entry : additions.counted().entrySet()) {
       LongSet values = new LongOpenHashSet(new long[] {0});
       Optional<ValueType> type = Optional.of(ValueType.STRING);
@@ -213,15 +215,12 @@ public final class DerivedColumns {
         }
         case Expr.StateProperty _ ->
             IntStream.range(0, run.events()).mapToLong(run::label).forEach(values::add);
-        default ->
-            run.names()
-                .forEach(
-                    name ->
-                        values.add(
-                            run.code(name) >= 0 ? run.code(name) : added.strings().add(name)));
+        default -> run.names().forEach(name -> values.add(run.code(name)));
       }
       if (type.filter(it -> it != ValueType.BOOLEAN).isPresent()) {
-        AddedColumn column = added.add(entry.getKey(), ValueType.BOOLEAN, type.get());
+        var column =
+            new ComputedColumn(entry.getKey(), new UnsetType(ValueType.BOOLEAN, type.get()));
+        computed.add(column);
         LongSet yielded = values;
         for (Expr.Arithmetic term :
             type.get() == ValueType.INTEGER ? terms : List.<Expr.Arithmetic>of()) {
@@ -231,6 +230,7 @@ public final class DerivedColumns {
         yielded.forEach(value -> column.put(0, 0, value, 1));
       }
     }
+    return new ComputedColumns(run, computed);
   }
 
   /** What wraps can't be yielded by a query that fits the run. */

@@ -7,7 +7,6 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnboundNames;
 import io.cutcheck.query.meter.Meter;
-import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.run.TextTypes;
@@ -41,10 +40,9 @@ import java.util.stream.Stream;
  * Gives the expressions of derived variables their meaning at the event that is being replayed.
  * Arithmetic throws where it would pass 64 bits.
  *
- * @param strings has the codes of the strings that the run lacks
  * @param scope the messages and keys in reach
  */
-record RuleCompiler(LogReplay replay, Strings strings, Meter meter, Map<String, Name> scope) {
+record RuleCompiler(LogReplay replay, Meter meter, Map<String, Name> scope) {
   private static final int STEPS_PER_MEMBER = 4;
 
   /** A boolean is 0 or 1, and a string is its code. */
@@ -56,9 +54,8 @@ record RuleCompiler(LogReplay replay, Strings strings, Meter meter, Map<String, 
     boolean isText;
   }
 
-  long code(String text) {
-    long code = replay.run.code(text);
-    return code >= 0 ? code : strings.add(text);
+  private long code(String text) {
+    return replay.run.code(text);
   }
 
   LongSupplier number(Expr expr) {
@@ -227,7 +224,7 @@ record RuleCompiler(LogReplay replay, Strings strings, Meter meter, Map<String, 
       return () -> read.applyAsLong(code(Long.toString(sought.code.getAsLong())));
     }
     return () -> {
-      OptionalLong integer = TextTypes.integerOf(strings.get(sought.code.getAsLong()));
+      OptionalLong integer = TextTypes.integerOf(replay.run.text(sought.code.getAsLong()));
       return integer.isPresent() ? read.applyAsLong(integer.getAsLong()) : 0;
     };
   }
@@ -252,7 +249,7 @@ record RuleCompiler(LogReplay replay, Strings strings, Meter meter, Map<String, 
 
   private String spelt(Value value) {
     return value.isText
-        ? strings.get(value.code.getAsLong())
+        ? replay.run.text(value.code.getAsLong())
         : Long.toString(value.code.getAsLong());
   }
 
@@ -345,7 +342,7 @@ record RuleCompiler(LogReplay replay, Strings strings, Meter meter, Map<String, 
             : mail(Mail.of(clause).orElseThrow().isSent(), name);
     Map<String, Name> more = new HashMap<>(scope);
     more.put(text, name);
-    var inner = new RuleCompiler(replay, strings, meter, more);
+    var inner = new RuleCompiler(replay, meter, more);
     List<Expr> conditions =
         Mail.of(clause).map(Mail::filter).orElse(clause.filter()).stream()
             .flatMap(RuleCompiler::conjuncts)
