@@ -2,7 +2,7 @@ package io.cutcheck.cli;
 
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.GateClient;
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.util.Collections;

@@ -4,7 +4,7 @@ import io.cutcheck.cli.VerdictRow.Standing;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.gate.BatchService.Listed;
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.io.PrintWriter;

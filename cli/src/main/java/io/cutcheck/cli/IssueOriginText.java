@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.cluster.gate.IssueOrigin;
-import io.cutcheck.cluster.gate.IssueOrigin.TestedBatch;
+import io.cutcheck.cluster.gate.issues.IssueOrigin;
+import io.cutcheck.cluster.gate.issues.IssueOrigin.TestedBatch;
 import io.cutcheck.query.CommandTemplate;
 import java.util.ArrayList;
 import java.util.List;

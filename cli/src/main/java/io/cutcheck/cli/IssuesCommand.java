@@ -2,7 +2,7 @@ package io.cutcheck.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.cluster.gate.IssueOrigin;
+import io.cutcheck.cluster.gate.issues.IssueOrigin;
 import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.io.PrintWriter;

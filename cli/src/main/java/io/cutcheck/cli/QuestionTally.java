@@ -1,7 +1,7 @@
 package io.cutcheck.cli;
 
 import io.cutcheck.cli.VerdictRow.Standing;
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Status;
 import java.util.ArrayList;

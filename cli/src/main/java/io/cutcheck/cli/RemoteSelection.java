@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import io.cutcheck.query.SelectRequest;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.cutcheck.cli;
 
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import io.cutcheck.query.Expectation;
 import io.cutcheck.query.Status;
 import java.util.Locale;

@@ -13,12 +13,12 @@ public record Baseline(String line, String base, String since) {
     }
   }
 
-  static Baseline of(BatchRow batch) {
+  public static Baseline of(BatchRow batch) {
     return new Baseline(batch.declared().line(), batch.declared().base(), null);
   }
 
   /** With the line or base that the batch has. It can't be given another. */
-  Baseline within(BatchRow batch) {
+  public Baseline within(BatchRow batch) {
     if (DeclareBatch.conflicts(batch.declared(), line, base)) {
       throw conflict(batch);
     }
@@ -40,12 +40,12 @@ public record Baseline(String line, String base, String since) {
   }
 
   /** The line whose nights it is held against, or null. */
-  String nightsOf() {
+  public String nightsOf() {
     return line == null ? base : line;
   }
 
   /** Which of the three excuses, or null. */
-  String kind() {
+  public String kind() {
     if (since != null) {
       return "since";
     }

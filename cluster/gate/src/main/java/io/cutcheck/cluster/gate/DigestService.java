@@ -10,7 +10,16 @@ import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordGate;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.gate.BatchTally.Counted;
+import io.cutcheck.cluster.gate.batch.BatchHead;
+import io.cutcheck.cluster.gate.batch.BatchReader;
+import io.cutcheck.cluster.gate.batch.BatchTally;
+import io.cutcheck.cluster.gate.batch.BatchTally.Counted;
+import io.cutcheck.cluster.gate.decision.BatchJudge;
+import io.cutcheck.cluster.gate.decision.Gate;
+import io.cutcheck.cluster.gate.decision.IssueSorter;
+import io.cutcheck.cluster.gate.decision.ReadStanding;
+import io.cutcheck.cluster.gate.decision.StoredAnswer;
+import io.cutcheck.cluster.gate.history.KnownIssues;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchResults;
@@ -34,7 +43,7 @@ public final class DigestService {
   private record Key(long batchId, long changed, BatchHead.Version version, int names) {}
 
   /** A batch, held against its baseline. */
-  record Judged(
+  public record Judged(
       Counted counted, Baseline baseline, KnownIssues known, Gate gate, BatchDigest digest) {}
 
   /**
@@ -167,7 +176,7 @@ public final class DigestService {
   }
 
   /** What a gate would say now. */
-  Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, int names)
+  public Judged judge(BatchRow batch, BatchHead.Version version, Baseline asked, int names)
       throws Unavailable, InterruptedException {
     return judge(count(batch, version, names).naming(names), version, asked);
   }
@@ -201,7 +210,7 @@ public final class DigestService {
   }
 
   /** It may name more runs than are wanted. */
-  Counted count(BatchRow batch, BatchHead.Version version, int wanted)
+  public Counted count(BatchRow batch, BatchHead.Version version, int wanted)
       throws Unavailable, InterruptedException {
     int names = Math.max(wanted, SHARED_NAMES);
     var key = new Key(batch.id(), batch.changed(), version, names);

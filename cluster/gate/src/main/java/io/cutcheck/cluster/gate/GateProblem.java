@@ -4,12 +4,12 @@ package io.cutcheck.cluster.gate;
 public final class GateProblem extends RuntimeException {
   private final int status;
 
-  GateProblem(int status, String message) {
+  public GateProblem(int status, String message) {
     super(message, null, false, false);
     this.status = status;
   }
 
-  static GateProblem notFound(String what) {
+  public static GateProblem notFound(String what) {
     return new GateProblem(404, "there is no " + what);
   }
 

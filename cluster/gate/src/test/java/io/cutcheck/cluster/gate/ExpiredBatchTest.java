@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.gate.batch.BatchHead;
 import org.junit.jupiter.api.Test;
 
 /** The page and the digest judge the versions that a batch lists. */

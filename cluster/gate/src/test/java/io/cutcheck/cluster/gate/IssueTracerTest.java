@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.common.Prefixes;
+import io.cutcheck.cluster.gate.issues.IssueOrigin;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.List;
 import org.junit.jupiter.api.Test;

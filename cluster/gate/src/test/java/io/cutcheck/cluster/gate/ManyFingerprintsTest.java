@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.gate.batch.BatchFailures;
 import io.cutcheck.view.issues.CommonCause;
 import io.cutcheck.view.issues.NightFailures;
 import java.util.List;

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.gate.SimulatedProject.Tally;
+import io.cutcheck.cluster.gate.batch.BatchFailures;
+import io.cutcheck.cluster.gate.decision.Gate;
+import io.cutcheck.cluster.gate.history.LineBugs;
+import io.cutcheck.cluster.gate.history.MuteRates;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import java.util.ArrayList;

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.gate.decision.Gate;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import io.cutcheck.view.issues.NightFailures.Failure;

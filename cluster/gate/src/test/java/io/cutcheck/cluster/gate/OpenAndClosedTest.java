@@ -9,6 +9,8 @@ import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.history.ReadRecords;
+import io.cutcheck.cluster.gate.issues.IssueService;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;

@@ -16,6 +16,9 @@ import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
 import io.cutcheck.cluster.common.Prefixes;
+import io.cutcheck.cluster.gate.batch.QuestionHash;
+import io.cutcheck.cluster.gate.history.ReadRecords;
+import io.cutcheck.cluster.gate.issues.IssueService;
 import io.cutcheck.query.Suite;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Fingerprint;
@@ -675,7 +678,7 @@ class RegressionsTest {
   }
 
   private static ObjectNode described(int way) throws Exception {
-    String wording = Wording.of(Suite.parse(PlayedCatalog.SUITE).questions().getFirst());
+    String wording = QuestionHash.of(Suite.parse(PlayedCatalog.SUITE).questions().getFirst());
     return CatalogCodec.MAPPER
         .createObjectNode()
         .put("question", "x")

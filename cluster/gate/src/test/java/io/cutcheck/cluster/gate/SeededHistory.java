@@ -3,6 +3,8 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.gate.GateModel.Recorded;
 import io.cutcheck.cluster.gate.GateModel.Sent;
+import io.cutcheck.cluster.gate.history.KnownIssues;
+import io.cutcheck.cluster.gate.history.ReadRecords;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.ArrayList;
 import java.util.Comparator;

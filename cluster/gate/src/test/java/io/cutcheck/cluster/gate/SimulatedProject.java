@@ -2,6 +2,9 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.gate.batch.BatchFailures;
+import io.cutcheck.cluster.gate.decision.Gate;
+import io.cutcheck.cluster.gate.decision.NightComparison;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import java.util.ArrayList;

@@ -16,6 +16,7 @@ import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.DigestService.Request;
+import io.cutcheck.cluster.gate.batch.BatchHead;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.digest.Judgement.Source;

@@ -2,7 +2,8 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.gate.VerdictPage.RunVerdicts;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage.RunVerdicts;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

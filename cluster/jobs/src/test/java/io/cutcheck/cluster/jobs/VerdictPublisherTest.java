@@ -17,7 +17,7 @@ import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.LostFiles;
-import io.cutcheck.cluster.gate.ResultLetters;
+import io.cutcheck.cluster.gate.batch.ResultLetters;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Report;

@@ -11,7 +11,7 @@ import io.cutcheck.cluster.catalog.team.BatchEnds;
 import io.cutcheck.cluster.catalog.team.HookEvent;
 import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.gate.BatchHead;
+import io.cutcheck.cluster.gate.batch.BatchHead;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Issue;

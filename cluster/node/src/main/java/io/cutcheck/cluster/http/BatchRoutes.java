@@ -7,7 +7,7 @@ import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
-import io.cutcheck.cluster.gate.VerdictPage;
+import io.cutcheck.cluster.gate.batch.VerdictPage;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;

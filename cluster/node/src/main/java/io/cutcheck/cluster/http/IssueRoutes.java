@@ -3,7 +3,7 @@ package io.cutcheck.cluster.http;
 import static io.cutcheck.cluster.http.GateRoutes.answering;
 
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
-import io.cutcheck.cluster.gate.IssueService;
+import io.cutcheck.cluster.gate.issues.IssueService;
 import java.io.IOException;
 
 /**

@@ -10,7 +10,7 @@ import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.gate.ResultLetters;
+import io.cutcheck.cluster.gate.batch.ResultLetters;
 import io.cutcheck.cluster.jobs.JobProgress;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;

@@ -1,0 +1,130 @@
+package io.cutcheck.cluster.gate.batch;
+
+import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.batch.BatchRow;
+import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.gate.GateProblem;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/**
+ * Reads a batch's members, page by page. A large batch may change meanwhile. Each member is seen
+ * whole and rejections are read both first and last, so no problem that it had all along is missed.
+ */
+public final class BatchReader {
+  private static final int MOST_AT_ONCE = 2;
+  private static final int SMALLEST_PAGE = 64;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+
+  /**
+   * What a batch has besides its members.
+   *
+   * @param kept those of the runs that are only listed, since pins have kept them
+   * @param steady whether all pages were of one state
+   */
+  public record Rest(
+      BatchRow row,
+      int members,
+      Set<String> kept,
+      List<Rejection> rejections,
+      List<Long> millis,
+      boolean inDoubt,
+      boolean steady) {}
+
+  /** Work that holds something of each run of a batch. */
+  public interface Counting<T> {
+    T count() throws Unavailable;
+  }
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final Semaphore turns = new Semaphore(MOST_AT_ONCE, true);
+
+  public BatchReader(Catalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+  }
+
+  /** The suite may be null. This is the barrier that the call's other reads come after. */
+  public BatchHead.Find.Found find(String batch, String suite) throws Unavailable {
+    BatchHead.Find.Found found = catalog.read(new BatchHead.Find(batch, suite));
+    if (found.head() == null) {
+      throw GateProblem.notFound("batch " + batch);
+    }
+    if (suite != null && found.version() == null) {
+      throw GateProblem.notFound("suite " + suite);
+    }
+    return found;
+  }
+
+  /** Only a few may count at once. */
+  public <T> T inTurn(Counting<T> counting) throws Unavailable, InterruptedException {
+    if (!clock.await(LONGEST_WAIT, turns::tryAcquire)) {
+      throw new Unavailable("this node is making too many digests");
+    }
+    try {
+      return counting.count();
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Gives each member to the consumer. The version may be null. */
+  public Rest read(
+      BatchRow batch, String version, ReadMembers.Detail detail, Consumer<ReadMembers.Run> each)
+      throws Unavailable {
+    return read(batch, version, detail, Integer.MAX_VALUE, each);
+  }
+
+  /** The same, but it may stop once it has given so many that have not expired. */
+  public Rest read(
+      BatchRow batch,
+      String version,
+      ReadMembers.Detail detail,
+      int enough,
+      Consumer<ReadMembers.Run> each)
+      throws Unavailable {
+    int stored = 0;
+    var rejections = new TreeMap<String, Rejection>();
+    var kept = new TreeSet<String>();
+    ReadMembers.Page first = null;
+    int members = 0;
+
+    for (String after = null; ; ) {
+      ReadMembers.Page page =
+          catalog.readRecent(
+              new ReadMembers(
+                  batch.name(),
+                  batch.id(),
+                  version,
+                  detail,
+                  after,
+                  Math.max(enough, SMALLEST_PAGE)));
+      first = first == null ? page : first;
+      page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
+      List<ReadMembers.Run> runs = page.runs().unpacked();
+      runs.forEach(each);
+      kept.addAll(page.kept());
+      members += runs.size();
+      stored += (int) runs.stream().filter(run -> !run.expired()).count();
+      if (page.last() || stored >= enough) {
+        return new Rest(
+            page.batch(),
+            members,
+            kept,
+            List.copyOf(rejections.values()),
+            page.millis(),
+            first.inDoubt() || page.inDoubt(),
+            first.batch().changed() == page.batch().changed());
+      }
+      after = runs.getLast().name();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutcheck.cluster.gate.history;
+
+import io.cutcheck.cluster.catalog.gate.Bug;
+import io.cutcheck.cluster.catalog.gate.BugRecord;
+import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.Rate;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/** The allowances that a suite's mutes give on one line, or to a batch that has none. */
+public final class LineMutes {
+  private static final Comparator<AllowedRates> LOWEST_FIRST =
+      Comparator.comparing(AllowedRates::lower, Rate.LOWEST_FIRST);
+
+  private final LineBugs bugs;
+  private final Map<Bug, AllowedRates> allowances = new HashMap<>();
+
+  /** By a question's name and wording. */
+  private final Map<List<String>, AllowedRates> ofAnyCause = new HashMap<>();
+
+  private final Set<Bug> named = new LinkedHashSet<>();
+
+  public LineMutes(KnownIssues known, RecordedLine line, LineBugs bugs) {
+    this.bugs = bugs;
+    for (IssueRow issue : known.muted()) {
+      var lookup = new MuteLookup(line, bugs, issue);
+      lookup
+          .allowances()
+          .forEach(
+              (bug, allowance) -> {
+                if (known.isPartOf(issue.id(), LineBugs.fingerprint(bug))) {
+                  named.add(bug);
+                  if (issue.mute().value().anyCause()) {
+                    ofAnyCause.merge(
+                        questionOf(bug), allowance, BinaryOperator.maxBy(LOWEST_FIRST));
+                  } else {
+                    allowances.put(bug, allowance);
+                  }
+                }
+              });
+    }
+  }
+
+  private static List<String> questionOf(Bug bug) {
+    return List.of(bug.question(), bug.wording());
+  }
+
+  /** Those that the mutes name. A mute of any cause names one for each question. */
+  public Stream<Bug> bugs() {
+    return named.stream();
+  }
+
+  /** Whether it has an allowance of its own. */
+  public boolean has(Bug bug) {
+    return allowances.containsKey(bug);
+  }
+
+  /** The return of a resolved bug is not one of the causes that anybody has meant. */
+  public boolean coversAnyCause(Bug bug) {
+    return ofAnyCause(bug).isPresent()
+        && (bugs.state(bug) != BugRecord.State.RESOLVED || named.contains(bug));
+  }
+
+  public boolean covers(Bug bug) {
+    return has(bug) || coversAnyCause(bug);
+  }
+
+  /** Of some of one question together, which each have one. */
+  public AllowedRates allowance(List<Bug> muted) {
+    return AllowedRates.ofAny(muted.stream().map(allowances::get).toList());
+  }
+
+  /** That of all failures of the bug's question together. */
+  public Optional<AllowedRates> ofAnyCause(Bug bug) {
+    return Optional.ofNullable(ofAnyCause.get(questionOf(bug)));
+  }
+}
