@@ -1,5 +1,6 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.cli.output.TerminalColors;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.local.LocalCluster;
 import io.cutcheck.generate.GeneratedQuery;

@@ -9,7 +9,7 @@ import io.cutcheck.query.Verdict;
 import java.util.stream.Stream;
 
 /** The contract's exit codes. Where several apply, the one declared last wins. */
-enum ExitCode {
+public enum ExitCode {
   OK(0),
   INCOMPLETE(3),
   /** Bad usage, rejected logs or an invalid query. */
@@ -24,25 +24,25 @@ enum ExitCode {
     this.number = number;
   }
 
-  int number() {
+  public int number() {
     return number;
   }
 
   /** A number that is none of these means that something has failed. */
-  static ExitCode numbered(int number) {
+  public static ExitCode numbered(int number) {
     return Stream.of(values()).filter(code -> code.number == number).findFirst().orElse(FAILED);
   }
 
-  ExitCode and(ExitCode other) {
+  public ExitCode and(ExitCode other) {
     return compareTo(other) >= 0 ? this : other;
   }
 
-  static ExitCode gravest(Stream<ExitCode> codes) {
+  public static ExitCode gravest(Stream<ExitCode> codes) {
     return codes.reduce(OK, ExitCode::and);
   }
 
   /** Each code that applies. If {@code strict}, a doubt counts as an invalid query. */
-  static Stream<ExitCode> allOf(RunResult result, boolean strict) {
+  public static Stream<ExitCode> allOf(RunResult result, boolean strict) {
     return switch (result) {
       case Rejection _ -> Stream.of(INVALID);
       case Report report ->
@@ -52,11 +52,11 @@ enum ExitCode {
     };
   }
 
-  static ExitCode of(Verdict verdict, boolean strict) {
+  public static ExitCode of(Verdict verdict, boolean strict) {
     return gravest(allOf(verdict, strict));
   }
 
-  static Stream<ExitCode> allOf(Verdict verdict, boolean strict) {
+  public static Stream<ExitCode> allOf(Verdict verdict, boolean strict) {
     ExitCode code =
         switch (verdict.status()) {
           case HELD, NEVER_HELD, AVOIDABLE, MEASURED -> verdict.isUnexpected() ? UNEXPECTED : OK;
@@ -68,12 +68,12 @@ enum ExitCode {
   }
 
   /** Whether its only doubt is one that counts among several runs only if all have it. */
-  static boolean onlyLacksStrings(Verdict verdict) {
+  public static boolean onlyLacksStrings(Verdict verdict) {
     return !UnknownStrings.in(verdict).isEmpty() && !Certification.isPartial(verdict);
   }
 
   /** Whether it has a warning, or is decided and the checker has confirmed it only in part. */
-  static boolean isDoubted(Verdict verdict) {
+  public static boolean isDoubted(Verdict verdict) {
     return !verdict.warnings().isEmpty()
         || verdict.status().isDecided() && Certification.isPartial(verdict);
   }

@@ -11,15 +11,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
 /** Says in words what a command threw, and which exit code that is. */
-final class FailureReporter {
+public final class FailureReporter {
   private FailureReporter() {}
 
-  static int report(Throwable failure, PrintWriter err) {
+  public static int report(Throwable failure, PrintWriter err) {
     return describe("cutcheck", failure, err).number();
   }
 
   /** {@code subject} starts the message: the program's name, or the run that it failed on. */
-  static ExitCode describe(String subject, Throwable failure, PrintWriter err) {
+  public static ExitCode describe(String subject, Throwable failure, PrintWriter err) {
     switch (failure) {
       case ExecutionException _, CompletionException _, UncheckedIOException _
           when failure.getCause() != null -> {

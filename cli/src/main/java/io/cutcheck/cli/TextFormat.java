@@ -3,11 +3,11 @@ package io.cutcheck.cli;
 import java.util.Locale;
 
 /** Wording that the commands share. */
-final class TextFormat {
+public final class TextFormat {
   private TextFormat() {}
 
   /** Logs are not trusted: their control characters must never reach a terminal. */
-  static String printable(String text) {
+  public static String printable(String text) {
     StringBuilder safe = new StringBuilder(text.length());
     for (char c : text.toCharArray()) {
       safe.append(
@@ -16,16 +16,16 @@ final class TextFormat {
     return safe.toString();
   }
 
-  static String padded(String text, int width) {
+  public static String padded(String text, int width) {
     return text + " ".repeat(Math.max(0, width - text.length()));
   }
 
-  static String number(long value) {
+  public static String number(long value) {
     return String.format(Locale.ROOT, "%,d", value);
   }
 
   /** As in "1 run" or "2,000 runs". */
-  static String count(long value, String noun) {
+  public static String count(long value, String noun) {
     return number(value) + " " + noun + (value == 1 ? "" : noun.endsWith("s") ? "es" : "s");
   }
 }

@@ -1,8 +1,8 @@
 package io.cutcheck.cli;
 
 /** The user asked for something that makes no sense. The message is all that they are shown. */
-final class UsageError extends RuntimeException {
-  UsageError(String message) {
+public final class UsageError extends RuntimeException {
+  public UsageError(String message) {
     super(message, null, false, false);
   }
 }

@@ -4,6 +4,7 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cli.output.ProgressLine;
 import io.cutcheck.generate.GeneratedRun;
 import io.cutcheck.generate.Generator;
 import io.cutcheck.generate.Recipe;

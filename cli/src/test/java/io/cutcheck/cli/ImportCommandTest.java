@@ -4,6 +4,7 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cli.runs.SdkEnvironment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,6 +3,9 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cli.output.JUnitCase;
+import io.cutcheck.cli.output.JUnitCases;
+import io.cutcheck.cli.output.JUnitXmlWriter;
 import io.cutcheck.query.Report;
 import io.cutcheck.view.issues.Fingerprint;
 import java.io.IOException;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.cutcheck.cli.submit.Delivery;
+import io.cutcheck.cli.submit.ReportFetcher;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.UploadResult;

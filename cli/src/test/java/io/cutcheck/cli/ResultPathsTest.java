@@ -3,6 +3,8 @@ package io.cutcheck.cli;
 import static io.cutcheck.cli.Ran.cutcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cli.output.JUnitXmlOutput;
+import io.cutcheck.cli.output.ResultOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

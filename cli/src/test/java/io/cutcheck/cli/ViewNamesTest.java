@@ -2,6 +2,7 @@ package io.cutcheck.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cli.server.ViewCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,0 +1,2 @@
+/** Sends runs to a cluster, and collects their verdicts. */
+package io.cutcheck.cli.submit;
