@@ -108,6 +108,9 @@ class ArchitectureTest {
   void neighbouringPackagesFormNoCycle() {
     slices().matching("io.cutcheck.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
     slices().matching("io.cutcheck.detect.search.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    for (String module : List.of("gate", "keeper", "store")) {
+      slices().matching("..cluster." + module + ".(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
   }
 
   /** A witness is trusted on the word of this one package, the run and the query's syntax. */
