@@ -10,23 +10,23 @@ import java.util.stream.Collectors;
 public enum TableFormat {
   CSV {
     @Override
-    String header(List<String> columns) {
+    public String header(List<String> columns) {
       return String.join(",", columns) + "\n";
     }
 
     @Override
-    String row(List<String> columns, List<Object> values) {
+    public String row(List<String> columns, List<Object> values) {
       return values.stream().map(TableFormat::cell).collect(Collectors.joining(",", "", "\n"));
     }
   },
   JSONL {
     @Override
-    String header(List<String> columns) {
+    public String header(List<String> columns) {
       return "";
     }
 
     @Override
-    String row(List<String> columns, List<Object> values) {
+    public String row(List<String> columns, List<Object> values) {
       ObjectNode row = JsonNodeFactory.instance.objectNode();
       for (int at = 0; at < columns.size(); at++) {
         row.putPOJO(columns.get(at), values.get(at));
