@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
@@ -101,10 +102,8 @@ class ConversionsTest {
 
     assertThat(sent.length).isLessThan(tarOf(json).length / 20);
     assertThat(tarOf(Conversions.forUpload(json, 3))).isEqualTo(sent);
-    assertThat(Traces.digest(RunSource.ofTar("run", sent), LIMITS))
-        .isEqualTo(Traces.digest(json, LIMITS));
-    assertThat(Traces.read(RunSource.ofTar("run", sent).withDigest(), LIMITS, 2).digest())
-        .contains(Traces.digest(json, LIMITS));
+    assertThat(EventDigest.of(Traces.read(RunSource.ofTar("run", sent), LIMITS, 2)))
+        .isEqualTo(EventDigest.of(Traces.read(json, LIMITS)));
     RunSource back = Conversions.beforeUpload(RunSource.ofTar("run", sent), LIMITS).orElseThrow();
     assertThat(Traces.digest(back, LIMITS)).isEqualTo(Traces.digest(json, LIMITS));
   }

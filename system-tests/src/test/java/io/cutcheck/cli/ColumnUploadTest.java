@@ -8,7 +8,6 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
@@ -138,21 +137,6 @@ class ColumnUploadTest {
 
     assertThat(reportOf(submit(tar, "forms")).path("run").asText()).isEqualTo("seed-1");
     assertThat(api.get("/v1/runs?batch=forms").json().path("runs")).hasSize(1);
-  }
-
-  @Test
-  void otherLogsThatStateTheSameSourceAreStillOtherLogs() throws Exception {
-    Path run = run("stated");
-    submit(run, "stated");
-    submit(run("stating", "{\"label\":\"late\"}"), "stated");
-    byte[] honest = api.get("/v1/runs/stated/logs?stored=true").bytes();
-    byte[] forged = api.get("/v1/runs/stating/logs?stored=true").bytes();
-    int frame = new String(honest, StandardCharsets.ISO_8859_1).indexOf("b.cut.zst") + 512;
-    System.arraycopy(honest, frame, forged, frame, 40);
-
-    assertThat(Traces.digest(RunSource.ofTar("run", forged), Limits.DEFAULT))
-        .isEqualTo(Traces.digest(RunSource.of(run), Limits.DEFAULT));
-    api.put("/v1/runs/stated", forged).is(409);
   }
 
   @Test

@@ -116,6 +116,35 @@ class RunIdentityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anExpiredRunCountsOnceInAnotherEncodingOrSpelling(int first) throws Exception {
+    try (var brief =
+        TestCluster.up(folder.resolve("brief" + first), 1, "--retention-passed", "1s")) {
+      var own = new Team("pay", folder, List.of("--server=" + brief.servers()));
+      Path json = run("j" + first + "/seed-1", ".");
+      Path columns = json.resolveSibling("seed-1.copy");
+      Path respelled = json.resolveSibling("seed-1.bak");
+      assertThat(Ran.cutcheck("convert", json, "--to=columns", "--out", columns).exit()).isZero();
+      assertThat(Ran.cutcheck("convert", columns, "--to=jsonl", "--out", respelled).exit())
+          .isZero();
+      var forms = new ArrayList<>(List.of(json, columns, respelled));
+      Collections.rotate(forms, -first);
+      for (Path form : forms) {
+        assertThat(own.submit("j", "", form, "--runs=2", "--fail-on-new").exit())
+            .as("%s", form)
+            .isEqualTo(3);
+        Eventually.holds(
+            "it has expired",
+            () ->
+                brief.api(0).persist("/v1/batches/pay-j").json().path("expired").asInt() == 1
+                    && brief.api(0).persist("/v1/runs").json().path("runs").isEmpty());
+      }
+      Path other = run("j" + first + "/seed-2", ".");
+      assertThat(own.submit("j", "", other, "--runs=2", "--fail-on-new").exit()).isZero();
+    }
+  }
+
   @Test
   void aLinkIsKnownThoughAnotherRunHasComeFromALikeNamedPath() throws Exception {
     Path run = run("h/h-disk", ".");

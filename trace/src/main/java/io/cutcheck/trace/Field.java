@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.PackedLongs;
 import io.cutcheck.trace.primitives.RankedSet;
 
@@ -77,5 +78,11 @@ public final class Field {
 
   long memoryBytes() {
     return messages.memoryBytes() + values.memoryBytes();
+  }
+
+  void addTo(ArrayHasher hash) {
+    hash.add(name + type);
+    hash.add(messages.bits());
+    values.addTo(hash);
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.PackedLongs;
 
 /** The label of every event, as a code in {@link Trace#strings}. No label reads as {@code ""}. */
@@ -24,5 +25,9 @@ public final class Labels {
 
   long memoryBytes() {
     return codes.memoryBytes();
+  }
+
+  void addTo(ArrayHasher hash) {
+    codes.addTo(hash);
   }
 }

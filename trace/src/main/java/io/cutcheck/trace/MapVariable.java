@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import io.cutcheck.trace.partial.MapMerger;
+import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.LongIndex;
 import io.cutcheck.trace.primitives.PackedLongs;
 import io.cutcheck.trace.primitives.PrefixSums;
@@ -307,5 +308,15 @@ public final class MapVariable {
   /** With the index by key, whether or not that is built yet. */
   long memoryBytes() {
     return 4L * first.length + 12L * states.length + values.memoryBytes() + 44L * keyCount();
+  }
+
+  void addTo(ArrayHasher hash) {
+    hash.add(name + type);
+    hash.add(owners.toLongArray());
+    hash.add(first);
+    hash.add(states);
+    hash.add(changedKeys);
+    hash.add(keys.codes);
+    values.addTo(hash);
   }
 }

@@ -1,5 +1,6 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.ArrayHasher;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -145,5 +146,12 @@ public final class Messages {
 
   long memoryBytes() {
     return 18L * count() + 8L * redeliveries.length;
+  }
+
+  void addTo(ArrayHasher hash) {
+    hash.add(sendEvents);
+    hash.add(receiveEvents);
+    hash.add(destinations);
+    hash.add(redeliveries);
   }
 }

@@ -30,22 +30,17 @@ public final class RunSource {
   public final Runnable progressHook;
   public final Runnable heapCheck;
   public final Standing standing;
-  public final boolean wantsDigest;
+
   private final String name;
   private final Opener opener;
 
   private RunSource(String name, Opener opener) {
-    this(name, opener, () -> {}, () -> {}, Standing.NEW, false);
+    this(name, opener, () -> {}, () -> {}, Standing.NEW);
   }
 
   private RunSource(
-      String name,
-      Opener opener,
-      Runnable progressHook,
-      Runnable heapCheck,
-      Standing standing,
-      boolean wantsDigest) {
-    this.wantsDigest = wantsDigest;
+      String name, Opener opener, Runnable progressHook, Runnable heapCheck, Standing standing) {
+
     this.standing = standing;
     this.heapCheck = heapCheck;
     this.progressHook = progressHook;
@@ -106,28 +101,18 @@ public final class RunSource {
    * Calls the hook before each buffer of a log is read. It may block, or throw to stop the reading.
    */
   public RunSource withProgressHook(Runnable hook) {
-    return new RunSource(name, opener, hook, heapCheck, standing, wantsDigest);
+    return new RunSource(name, opener, hook, heapCheck, standing);
   }
 
   /** Calls the check before each buffer is read, and before each column is merged. It may throw. */
   public RunSource withHeapCheck(Runnable check) {
-    return new RunSource(name, opener, progressHook, check, standing, wantsDigest);
-  }
-
-  /** Has the text hashed as it is parsed, so that the trace has a {@link Trace#digest}. */
-  public RunSource withDigest() {
-    return new RunSource(name, opener, progressHook, heapCheck, standing, true);
+    return new RunSource(name, opener, progressHook, check, standing);
   }
 
   /** The same run without these files. */
   public RunSource ignoring(IgnoredFiles ignored) {
     return new RunSource(
-        name,
-        limits -> open(limits).without(ignored),
-        progressHook,
-        heapCheck,
-        standing,
-        wantsDigest);
+        name, limits -> open(limits).without(ignored), progressHook, heapCheck, standing);
   }
 
   /** The run as it would be packed, with a file in the place of each that it has. */
@@ -137,20 +122,19 @@ public final class RunSource {
         limits -> open(limits).replacing(replacement, progressHook),
         progressHook,
         heapCheck,
-        standing,
-        wantsDigest);
+        standing);
   }
 
   /** Logs that a cluster has acknowledged, sent again. {@link OtherFiles} only earn a warning. */
   public RunSource asRepeated() {
     return standing == Standing.STORED
         ? this
-        : new RunSource(name, opener, progressHook, heapCheck, Standing.REPEATED, wantsDigest);
+        : new RunSource(name, opener, progressHook, heapCheck, Standing.REPEATED);
   }
 
   /** A run that is stored. It stays readable, with a warning, whatever lies beside its logs. */
   public RunSource asAccepted() {
-    return new RunSource(name, opener, progressHook, heapCheck, Standing.STORED, wantsDigest);
+    return new RunSource(name, opener, progressHook, heapCheck, Standing.STORED);
   }
 
   public String name() {

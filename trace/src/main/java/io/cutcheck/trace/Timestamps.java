@@ -1,10 +1,12 @@
 package io.cutcheck.trace;
 
+import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.PackedLongs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The {@code ts} of every event, exactly as written. A timestamp is kept as its floor and 18
@@ -199,5 +201,13 @@ public final class Timestamps {
         + floors.memoryBytes()
         + fractions.memoryBytes()
         + (long) MemoryAccount.OVERSIZED_TIMESTAMP * oversized.size();
+  }
+
+  void addTo(ArrayHasher hash) {
+    hash.add(own);
+    floors.addTo(hash);
+    fractions.addTo(hash);
+    hash.add(oversized.size());
+    new TreeMap<>(oversized).forEach((event, ts) -> hash.add(event + " " + EventDigest.textOf(ts)));
   }
 }

@@ -29,7 +29,7 @@ public final class Trace {
   private final LineNumbers lineNumbers;
   private final boolean sealed;
   private final Optional<BigDecimal> statedSkew;
-  private final Optional<String> digest;
+
   private final List<String> warnings;
   private final long readingBytes;
   private final Optional<TickedOrder> ticked;
@@ -51,7 +51,6 @@ public final class Trace {
       LineNumbers lineNumbers,
       boolean sealed,
       Optional<BigDecimal> statedSkew,
-      Optional<String> digest,
       List<String> warnings,
       long readingBytes) {
     this.processNames = List.copyOf(processNames);
@@ -68,7 +67,7 @@ public final class Trace {
     this.lineNumbers = lineNumbers;
     this.sealed = sealed;
     this.statedSkew = statedSkew;
-    this.digest = digest;
+
     this.warnings = List.copyOf(warnings);
     this.readingBytes = readingBytes;
     this.ticked = Optional.empty();
@@ -130,7 +129,7 @@ public final class Trace {
     this.lineNumbers = plain.lineNumbers;
     this.sealed = plain.sealed;
     this.statedSkew = plain.statedSkew;
-    this.digest = plain.digest;
+
     this.warnings = plain.warnings;
     this.readingBytes = plain.readingBytes;
     this.ticked = ticked;
@@ -155,11 +154,6 @@ public final class Trace {
   /** The bound on clock skew in the run's manifest. It is no part of this trace's order. */
   public Optional<BigDecimal> statedSkew() {
     return statedSkew;
-  }
-
-  /** The {@link Traces#digest} of its logs, if they were read {@link RunSource#withDigest}. */
-  public Optional<String> digest() {
-    return digest;
   }
 
   /** The order with its ticks, if this trace came from {@link #withSkew}. */
@@ -217,6 +211,10 @@ public final class Trace {
   /** Whether some log has this map, if only as an empty one. */
   public boolean namesMap(String name) {
     return mapNames.contains(name);
+  }
+
+  Set<String> mapNames() {
+    return mapNames;
   }
 
   public Labels labels() {

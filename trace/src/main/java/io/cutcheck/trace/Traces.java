@@ -5,7 +5,6 @@ import io.cutcheck.trace.files.LogDigest;
 import io.cutcheck.trace.files.Manifest;
 import io.cutcheck.trace.files.MemoryEstimate;
 import io.cutcheck.trace.files.RunFiles;
-import io.cutcheck.trace.files.SourceHash;
 import io.cutcheck.trace.files.TarWriter;
 import io.cutcheck.trace.reader.RunReader;
 import java.io.IOException;
@@ -48,7 +47,7 @@ public final class Traces {
   /**
    * SHA-256, in hex, of the process names, the logs' decompressed bytes and the manifest's skew.
    * Two runs have the same digest if they have the same logs, however those are packed. The logs
-   * are not parsed; a caller that parses them too uses {@link RunSource#withDigest}.
+   * are not parsed. The same events in another encoding share only their {@link EventDigest}.
    */
   public static String digest(RunSource source, Limits limits) throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits);
@@ -59,16 +58,10 @@ public final class Traces {
     }
   }
 
-  /** Whether the {@link #digest} is partly that of JSON which the sender says it has converted. */
-  public static boolean hasStatedDigest(RunSource source, Limits limits)
+  public static boolean hasColumnLogs(RunSource source, Limits limits)
       throws RejectedRun, IOException {
     try (var files = RunFiles.open(source, limits)) {
-      for (RunFiles.Log log : files.logs()) {
-        if (SourceHash.of(log) != null) {
-          return true;
-        }
-      }
-      return false;
+      return files.logs().stream().anyMatch(RunFiles.Log::isColumns);
     }
   }
 

@@ -73,8 +73,6 @@ class ColumnLogTest {
               new LogLine(0, 1, "{\"init\":{\"up\":false}}"),
               new LogLine(1, 2, "{\"seq\":1,\"ts\":1.5,\"send\":[{\"id\":\"m1\",\"to\":\"b\"}]}"),
               new LogLine(2, 3, "{\"seq\":2,\"ts\":2,\"set\":{\"up\":true}}"));
-      assertThat(Traces.read(run.withDigest()).digest())
-          .contains(Traces.digest(run, Limits.DEFAULT));
     }
   }
 

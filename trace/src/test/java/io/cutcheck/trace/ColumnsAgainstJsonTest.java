@@ -231,6 +231,8 @@ class ColumnsAgainstJsonTest {
         return isWhole ? found.stream().map(Problem.class::cast).toList() : List.of();
       }
       assertEqual(found, expected);
+      assertThat(EventDigest.of(Traces.read(run, Limits.DEFAULT, 3)))
+          .isEqualTo(EventDigest.of(Traces.read(RunSource.ofFiles("run", json))));
       assertThat(Traces.read(run).readingBytes())
           .isEqualTo(Traces.read(RunSource.ofFiles("run", json)).readingBytes());
       assertEqual(TraceFacts.whenReadIn(ToJson.convert(run, Limits.DEFAULT), 1), expected);

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LogDigestTest {
@@ -16,7 +15,7 @@ class LogDigestTest {
   private static final String LONG_LOG = EVENT.repeat(30_000);
 
   @Test
-  void bothWaysGiveTheDigestThatCatalogsHold() throws Exception {
+  void isTheDigestThatCatalogsHold() throws Exception {
     RunSource run = RunSource.ofLogs("run", Map.of("a.jsonl", EVENT, "b.jsonl", ""));
 
     assertThat(digestOf(run))
@@ -24,7 +23,7 @@ class LogDigestTest {
   }
 
   @Test
-  void packingAndThreadsDoNotChangeIt() throws Exception {
+  void packingDoesNotChangeIt() throws Exception {
     var plain = new HashMap<String, String>();
     var packed = new HashMap<String, byte[]>();
     for (int i = 0; i < 6; i += 2) {
@@ -37,7 +36,6 @@ class LogDigestTest {
     RunSource run = RunSource.ofLogs("run", plain);
 
     assertThat(digestOf(RunSource.ofFiles("other", packed))).isEqualTo(digestOf(run));
-    assertThat(Traces.read(run.withDigest(), Limits.DEFAULT, 3).digest()).hasValue(digestOf(run));
   }
 
   @Test
@@ -65,24 +63,7 @@ class LogDigestTest {
     assertThat(digests).doesNotHaveDuplicates();
   }
 
-  @Test
-  void itTakesNoFurtherRead() throws Exception {
-    var reads = new AtomicInteger();
-    RunSource run =
-        RunSource.ofLogs("run", Map.of("a.jsonl", LONG_LOG))
-            .withProgressHook(reads::incrementAndGet);
-
-    assertThat(Traces.read(run).digest()).isEmpty();
-    int without = reads.getAndSet(0);
-    assertThat(Traces.read(run.withDigest()).digest()).isPresent();
-
-    assertThat(reads.get()).isPositive().isEqualTo(without);
-  }
-
-  /** The parser's digest, which must be that of a pass that does not parse. */
   private static String digestOf(RunSource run) throws Exception {
-    String digest = Traces.read(run.withDigest()).digest().orElseThrow();
-    assertThat(digest).isEqualTo(Traces.digest(run, Limits.DEFAULT));
-    return digest;
+    return Traces.digest(run, Limits.DEFAULT);
   }
 }

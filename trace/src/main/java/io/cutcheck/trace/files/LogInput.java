@@ -10,7 +10,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
 
 /**
  * The bytes of one log after another, decompressed. Damage is a {@link BadLogException}. A failure
@@ -32,14 +31,6 @@ public final class LogInput implements Closeable {
   private InputStream gzip;
   private ZstdDecoder zstd;
 
-  /** Null unless the present log is being hashed. */
-  private MessageDigest digest;
-
-  /** In its place, if the log has a {@link SourceHash}. */
-  private byte[] sourceHash;
-
-  private boolean atEnd;
-
   public LogInput(Runnable progressHook, Limits limits) {
     // The gzip reader keeps a member's name and comment in memory, however long they are.
     this.mostPadding = limits.packingBytes(0) / 8;
@@ -48,8 +39,7 @@ public final class LogInput implements Closeable {
 
   public void start(RunFiles.Log log) throws IOException {
     closeLog();
-    digest = null;
-    atEnd = false;
+
     compression = log.compression();
     stored = log.entry().content().open();
     if (compression == Compression.ZSTD) {
@@ -58,32 +48,9 @@ public final class LogInput implements Closeable {
     }
   }
 
-  /** As {@link #start}, and hashes the text as it is read. */
-  public void startHashing(RunFiles.Log log) throws IOException {
-    start(log);
-    sourceHash = SourceHash.of(log);
-    digest = sourceHash == null ? LogDigest.sha256() : null;
-  }
-
-  /** The SHA-256 of the log's text, once it has been read to its end. */
-  public byte[] hash() {
-    if (!atEnd) {
-      throw new IllegalStateException("only a part of the log has been hashed");
-    }
-    return sourceHash == null ? digest.digest() : sourceHash.clone();
-  }
-
   /** Reads as many bytes as asked for, or fewer at the end of the log. */
   public int read(byte[] into, int from, int length) {
-    int count = decompress(into, from, length);
-    atEnd = count < length;
-    if (digest != null) {
-      digest.update(into, from, count);
-    }
-    return count;
-  }
 
-  private int decompress(byte[] into, int from, int length) {
     allowance = mostPadding + MOST_BYTES_A_BYTE * length;
     try {
       return switch (compression) {

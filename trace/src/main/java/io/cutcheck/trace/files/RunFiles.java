@@ -40,7 +40,7 @@ public final class RunFiles implements Closeable {
   private Archive archive;
   private final Runnable progressHook;
   public final Runnable heapCheck;
-  public final boolean wantsDigest;
+
   private final Limits limits;
   private final List<Problem> problems = new ArrayList<>();
   private final RunSource.Standing standing;
@@ -54,7 +54,7 @@ public final class RunFiles implements Closeable {
     this.limits = limits;
     this.standing = source.standing;
     this.heapCheck = source.heapCheck;
-    this.wantsDigest = source.wantsDigest;
+
     this.progressHook =
         () -> {
           source.progressHook.run();

@@ -87,4 +87,10 @@ public final class PackedLongs {
   public long memoryBytes() {
     return 8L * words.length;
   }
+
+  public void addTo(ArrayHasher hash) {
+    hash.add(least);
+    hash.add(logOfBits);
+    hash.add(words);
+  }
 }

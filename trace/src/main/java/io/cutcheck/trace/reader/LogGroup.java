@@ -35,9 +35,6 @@ final class LogGroup {
 
   final List<String> withoutEnd = new ArrayList<>();
 
-  /** The hash of each sound log's text, if the source asks for a digest. */
-  final List<byte[]> hashes = new ArrayList<>();
-
   private final List<RunFiles.Log> logs;
   private final AtomicLong memoryLeft;
 
@@ -90,11 +87,7 @@ final class LogGroup {
         new ColumnLogReader(partial, new BlockInput(limits, textBytes, partial.memory::borrow));
     try (LogInput input = files.newInput()) {
       for (RunFiles.Log log : logs) {
-        if (files.wantsDigest) {
-          input.startHashing(log);
-        } else {
-          input.start(log);
-        }
+        input.start(log);
         LogOutcome result = log.isColumns() ? columns.read(log, input) : reader.read(log, input);
         Problem problem =
             result.problem() == null && manifest != null
@@ -102,9 +95,7 @@ final class LogGroup {
                 : result.problem();
         if (problem == null) {
           (result.hasEnd() ? withEnd : withoutEnd).add(result.file());
-          if (files.wantsDigest) {
-            hashes.add(input.hash());
-          }
+
           continue;
         }
         problems.add(withNeed(problem, log, limits, textBytes.get()));

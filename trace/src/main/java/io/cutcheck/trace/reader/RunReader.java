@@ -8,7 +8,6 @@ import io.cutcheck.trace.ParallelTasks;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.Trace;
-import io.cutcheck.trace.files.LogDigest;
 import io.cutcheck.trace.files.Manifest;
 import io.cutcheck.trace.files.RunFiles;
 import io.cutcheck.trace.partial.ColumnBuilder;
@@ -70,13 +69,9 @@ public final class RunReader {
     return read(Math.min(threads, groups), groups);
   }
 
-  /** Stops before the links. Returns each log's hash, if the source asks for a digest. */
-  public List<byte[]> parse(int threads) throws RejectedRun {
-    return hashesOf(parseSoundly(groupsFor(threads), new ParallelTasks(threads)));
-  }
-
-  private static List<byte[]> hashesOf(List<LogGroup> groups) {
-    return groups.stream().flatMap(group -> group.hashes.stream()).toList();
+  /** Stops before the links. */
+  public void parse(int threads) throws RejectedRun {
+    parseSoundly(groupsFor(threads), new ParallelTasks(threads));
   }
 
   private int groupsFor(int threads) {
@@ -105,18 +100,10 @@ public final class RunReader {
     Optional<BigDecimal> skew = Optional.ofNullable(manifest).flatMap(Manifest::skew);
     try {
       return new TraceAssembler(partsOf(groups), logs, files.heapCheck)
-          .assemble(tasks, sealed, skew, digestOf(groups, skew), warnings);
+          .assemble(tasks, sealed, skew, warnings);
     } catch (BadLogException tooMuchText) {
       throw new RejectedRun(List.of(tooMuchText.at(null, 0)));
     }
-  }
-
-  private Optional<String> digestOf(List<LogGroup> groups, Optional<BigDecimal> skew) {
-    if (!files.wantsDigest) {
-      return Optional.empty();
-    }
-
-    return Optional.of(LogDigest.combine(logs, hashesOf(groups), skew));
   }
 
   private List<LogGroup> parse(int groupCount, ParallelTasks tasks) {

@@ -73,11 +73,7 @@ public final class TraceAssembler {
   }
 
   Trace assemble(
-      ParallelTasks tasks,
-      boolean sealed,
-      Optional<BigDecimal> skew,
-      Optional<String> digest,
-      List<String> warnings)
+      ParallelTasks tasks, boolean sealed, Optional<BigDecimal> skew, List<String> warnings)
       throws RejectedRun {
     List<String> processNames = logs.stream().map(RunFiles.Log::process).toList();
     var lineNumbers =
@@ -134,7 +130,6 @@ public final class TraceAssembler {
         lineNumbers,
         sealed,
         skew,
-        digest,
         allWarnings,
         parts.stream().mapToLong(part -> part.memory.spent()).sum());
   }

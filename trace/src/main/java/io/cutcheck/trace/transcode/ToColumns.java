@@ -8,11 +8,9 @@ import io.cutcheck.trace.compression.Compression;
 import io.cutcheck.trace.files.Archive.Entry;
 import io.cutcheck.trace.files.LogName;
 import io.cutcheck.trace.files.RunFiles;
-import io.cutcheck.trace.files.SourceHash;
 import io.cutcheck.trace.files.TarWriter;
 import io.cutcheck.trace.reader.RunReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -50,15 +48,14 @@ public final class ToColumns {
   }
 
   /**
-   * A form of the run that is compressed, and has its digest and gets the very same report, with
-   * its own files and lines. Empty unless all its logs are plain JSON, and that form exists and
-   * makes a smaller tar.
+   * A form of the run that is compressed, and gets the very same report, with its own files and
+   * lines. Empty unless all its logs are plain JSON, and that form exists and makes a smaller tar.
    */
   public static Optional<RunSource> forUpload(
       RunSource run, Limits limits, int threads, Supplier<ColumnEncoder> encoders)
       throws IOException {
     var conversion = new ToColumns(encoders, true);
-    try (var files = RunFiles.open(run.withDigest(), limits)) {
+    try (var files = RunFiles.open(run, limits)) {
       if (!files.logs().stream().allMatch(log -> log.file().endsWith(LogName.JSON))) {
         return Optional.empty();
       }
@@ -76,21 +73,11 @@ public final class ToColumns {
   private void transcribe(RunFiles files, Limits limits, int threads)
       throws IOException, RejectedRun {
     try {
-      List<byte[]> hashes =
-          new RunReader(
-                  files,
-                  limits,
-                  part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
-              .parse(threads);
-      List<RunFiles.Log> logs = files.logs();
-      for (int i = 0; isForUpload && i < logs.size(); i++) {
-        String path = logs.get(i).entry().path();
-        Entry log = converted.get(path);
-        try (InputStream in = log.content().open()) {
-          converted.put(
-              path, Entry.of(log.path(), SourceHash.before(in.readAllBytes(), hashes.get(i))));
-        }
-      }
+
+      new RunReader(
+              files, limits, part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
+          .parse(threads);
+
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

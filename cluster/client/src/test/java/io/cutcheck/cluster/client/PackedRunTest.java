@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.convert.Conversions;
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
@@ -32,7 +33,8 @@ class PackedRunTest {
       assertThat(
               Conversions.haveSameEvents(RunSource.of(sent), RunSource.of(folder), Limits.DEFAULT))
           .isTrue();
-      assertThat(digest(sent)).isEqualTo(digest(folder));
+      assertThat(EventDigest.of(Traces.read(RunSource.of(sent))))
+          .isEqualTo(EventDigest.of(Traces.read(RunSource.of(folder))));
     }
     assertThat(sent).doesNotExist();
   }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.query.Rejection;
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
@@ -46,10 +47,10 @@ public final class RunValidator {
         source -> {
           RunSource logs = how.wasAccepted() ? source.asAccepted() : source;
           try {
-            Trace trace =
-                parse(how.wantsDigest() ? logs.withDigest() : logs, limits, loader.memoryBytes());
+            Trace trace = parse(logs, limits, loader.memoryBytes());
             RunFacts facts = facts(run.facts().tar(), trace);
-            return new Reading(Validation.valid(job, facts, trace.digest().orElse(null)), trace);
+            String digest = how.wantsDigest() ? EventDigest.of(trace) : null;
+            return new Reading(Validation.valid(job, facts, digest), trace);
           } catch (RejectedRun e) {
             boolean isFinal =
                 hasAll || e.problems().stream().noneMatch(RunValidator::mayBeForMemory);

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -66,7 +67,7 @@ class RunValidatorTest {
     RunSource logs = logs(EVENT.repeat(3));
     Validation found = read(store(logs), 1, NODE_BYTES);
     assertThat(found.facts().events()).isEqualTo(3);
-    assertThat(found.digest()).isEqualTo(Traces.digest(logs, Limits.DEFAULT));
+    assertThat(found.digest()).isEqualTo(EventDigest.of(Traces.read(logs)));
   }
 
   @ParameterizedTest

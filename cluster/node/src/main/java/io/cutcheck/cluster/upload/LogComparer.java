@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.lookup.OtherForms;
+import io.cutcheck.cluster.catalog.lookup.TextDigests;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
@@ -10,12 +10,16 @@ import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.convert.Conversions;
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 
 /** Tells whether an upload has the logs of a stored run, in another tar or under another name. */
 public record LogComparer(
@@ -23,38 +27,85 @@ public record LogComparer(
   private record Result<T>(T value, RejectedRun rejected) {}
 
   /**
-   * @param tarBytes the length of its tar
+   * The digest by which a batch is to know these logs.
+   *
+   * @param origin or null
+   * @param stored the validated run that has them, which stays readable if limits are lowered; or
+   *     null
    */
-  String digest(RunSource logs, long tarBytes)
+  String digest(String batch, UploadOrigin origin, RunSource logs, RunRow stored)
+      throws RejectedRun, IOException, InterruptedException {
+    if (textDigestIn(batch, origin, logs) instanceof String older) {
+      return older;
+    }
+    if (stored != null) {
+      return parseKnown(logs, stored, EventDigest::of);
+    }
+    long most = nodes.own().memoryBytes();
+    return nodes.read(
+        limits -> {
+          long guess = RunValidator.SLACK_BYTES + 2 * Traces.estimateMemory(logs, limits);
+          try {
+            return digestWithin(logs, limits.withMemoryBytes(Math.min(guess, most)));
+          } catch (RejectedRun e) {
+            if (guess >= most || e.problems().stream().noneMatch(RunValidator::mayBeForMemory)) {
+              throw e;
+            }
+            return digestWithin(logs, limits.withMemoryBytes(most));
+          }
+        });
+  }
+
+  private String digestWithin(RunSource logs, Limits limits)
+      throws RejectedRun, IOException, InterruptedException {
+    return parse(logs, limits, limits.memoryBytes(), EventDigest::of);
+  }
+
+  /** That of a member of 3.1's time which has these logs, or null. */
+  private String textDigestIn(String batch, UploadOrigin origin, RunSource logs)
+      throws RejectedRun, IOException, InterruptedException {
+    List<TextDigests.Known> older = catalog.read(new TextDigests(batch, logs.name(), origin));
+    String text = older.isEmpty() ? null : textDigest(logs, 0);
+    for (TextDigests.Known member : older) {
+      if (member.digest().equals(text)
+          || member.logs() != null && hasEventsOf(logs, member.logs())) {
+        return member.digest();
+      }
+    }
+    for (TextDigests.Known member : older) {
+      if (member.logs() == null
+          && !member.name().equals(logs.name())
+          && nodes.read(limits -> Traces.hasColumnLogs(logs, limits))) {
+        String message =
+            "this may be the run %s, which is gone, and which its batch knows only by its JSON;"
+                + " send it as a tar of JSON logs, or to a new batch";
+        throw new RejectedRun(
+            List.of(
+                new Problem(Problem.Code.MALFORMED, message.formatted(member.name()), null, 0)));
+      }
+    }
+    return null;
+  }
+
+  private String textDigest(RunSource logs, long tarBytes)
       throws RejectedRun, IOException, InterruptedException {
     return nodes.read(limits -> stream(tarBytes, logs, source -> Traces.digest(source, limits)));
   }
 
-  /** The same for the very tar of a validated run, which stays readable if limits are lowered. */
-  String digestOfStored(RunSource logs, long tarBytes)
+  boolean hasLogsOf(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
-    return stream(tarBytes, logs, source -> Traces.digest(source, TraceLoader.ADMITTED));
-  }
-
-  String digestOf(RunRow run) throws RejectedRun, IOException, InterruptedException {
-    return stream(
-        run.facts().tar().bytes(),
-        null,
-        _ -> loader.read(run, old -> Traces.digest(old, TraceLoader.ADMITTED)));
-  }
-
-  /** A digest that a sender has only stated proves nothing. */
-  boolean hasLogsOf(RunSource logs, String digest, RunRow stored)
-      throws RejectedRun, IOException, InterruptedException {
-    TraceLoader.LogsReader<Boolean> isStated =
-        source -> Traces.hasStatedDigest(source, TraceLoader.ADMITTED);
-    return digest.equals(digestOf(stored))
-            && !stream(0, logs, source -> isStated.read(source) || loader.read(stored, isStated))
+    long bytes = stored.facts().tar().bytes();
+    return textDigest(logs, bytes)
+            .equals(
+                stream(
+                    bytes,
+                    null,
+                    _ -> loader.read(stored, old -> Traces.digest(old, TraceLoader.ADMITTED))))
         || hasEventsOf(logs, stored);
   }
 
-  /** For column logs, whose digest tells nothing of the same events in another encoding. */
-  boolean hasEventsOf(RunSource logs, RunRow stored)
+  /** For column logs, whose text tells nothing of the same events in another encoding. */
+  private boolean hasEventsOf(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
     Limits limits = RunValidator.limits(nodes.own());
     return stream(
@@ -74,18 +125,28 @@ public record LogComparer(
     if (stream(0, logs, source -> beside.read(source).equals(loader.read(stored, beside)))) {
       return List.of();
     }
-    // The logs are known, and so is what reading them takes.
+    return parseKnown(logs, stored, Trace::warnings);
+  }
+
+  /** The logs are that run's, so what reading them takes is known. */
+  private <T> T parseKnown(RunSource logs, RunRow stored, Function<Trace, T> use)
+      throws RejectedRun, IOException, InterruptedException {
     long needed = stored.facts().leastMemoryBytes();
     if (needed > nodes.own().memoryBytes()) {
       nodes.requireNoneHasMoreMemory();
     }
-    long memory = RunValidator.SLACK_BYTES + needed;
-    try (Permit permit = scheduler.requestToAcknowledge(memory, scheduler.cost(needed))) {
-      Limits limits = TraceLoader.ADMITTED.withMemoryBytes(nodes.own().memoryBytes());
+    Limits limits = TraceLoader.ADMITTED.withMemoryBytes(nodes.own().memoryBytes());
+    return parse(logs, limits, RunValidator.SLACK_BYTES + needed, use);
+  }
+
+  private <T> T parse(RunSource logs, Limits limits, long memory, Function<Trace, T> use)
+      throws RejectedRun, IOException, InterruptedException {
+    long cost = Math.max(0, memory - RunValidator.SLACK_BYTES);
+    try (Permit permit = scheduler.requestToAcknowledge(memory, scheduler.cost(cost))) {
       return read(
           permit,
           logs,
-          source -> RunValidator.parse(source, limits, scheduler.memoryBytes()).warnings());
+          source -> use.apply(RunValidator.parse(source, limits, scheduler.memoryBytes())));
     }
   }
 
@@ -115,23 +176,5 @@ public record LogComparer(
       throw result.rejected();
     }
     return result.value();
-  }
-
-  /**
-   * The digest by which a batch is to know these logs, which have that one. If it has their events
-   * from the same place in another encoding, it is that run's, so that they count once.
-   *
-   * @param batch or null, and so with the origin
-   */
-  String asKnownTo(String batch, UploadOrigin origin, RunSource logs, String digest)
-      throws RejectedRun, IOException, InterruptedException {
-    if (batch != null && origin != null) {
-      for (OtherForms.Form form : catalog.read(new OtherForms(batch, origin, digest))) {
-        if (hasEventsOf(logs, form.run())) {
-          return form.digest();
-        }
-      }
-    }
-    return digest;
   }
 }

@@ -14,6 +14,7 @@ import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.scratch.HashedFile;
 import io.cutcheck.cluster.upload.UploadRecorder.Entry;
 import io.cutcheck.cluster.upload.UploadRecorder.Repeat;
+import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -81,7 +82,7 @@ public record PackPipeline(UploadInspector inspector, UploadRecorder recorder) {
       }
       String digest =
           upload.digest() == null && UploadPipeline.needsDigest(request, found)
-              ? Traces.digest(logs, limitsFor(tar))
+              ? EventDigest.of(Traces.read(logs, limitsFor(tar)))
               : upload.digest();
       return Optional.of(
           new Part(
@@ -97,7 +98,8 @@ public record PackPipeline(UploadInspector inspector, UploadRecorder recorder) {
   private Limits limitsFor(byte[] tar) {
     Limits most = RunValidator.limits(recorder.limits());
     long text = Math.clamp((long) TEXT_A_BYTE * tar.length, 1, most.logBytes());
-    return new Limits(most.lineBytes(), most.processes(), most.events(), text, most.memoryBytes());
+    return new Limits(
+        most.lineBytes(), most.processes(), most.events(), text, RunValidator.SLACK_BYTES);
   }
 
   /** Repeats mostly come with their old neighbours, so each stored file is confirmed once. */

@@ -12,7 +12,6 @@ import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.trace.RejectedRun;
-import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -118,12 +117,7 @@ public final class UploadIntake {
     try {
       return Optional.of(
           tar.<String, RejectedRun, InterruptedException>read(
-              file -> {
-                RunSource logs = TraceLoader.logs(run, file);
-                return alone
-                    .comparer()
-                    .asKnownTo(batch, origin, logs, alone.comparer().digest(logs, tar.bytes()));
-              }));
+              file -> alone.comparer().digest(batch, origin, TraceLoader.logs(run, file), null)));
     } catch (RejectedRun _) {
       return Optional.empty();
     }

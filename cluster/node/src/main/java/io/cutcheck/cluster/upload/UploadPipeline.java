@@ -45,13 +45,9 @@ public record UploadPipeline(
     }
   }
 
-  /**
-   * A batch gets the digest from the run's job, unless that is over or has not been asked for it.
-   */
+  /** A batch gets the digest from the job of a run that is new. It keeps that of a member. */
   static boolean needsDigest(UploadRequest request, RunRow found) {
-    return request.batch() != null
-        && found != null
-        && (found.isValidated() || !found.batches().contains(request.batch()));
+    return request.batch() != null && found != null && !found.batches().contains(request.batch());
   }
 
   /** What is known of one upload so far. */
@@ -112,8 +108,8 @@ public record UploadPipeline(
 
     private Optional<UploadReceipt> repeatInAnotherTar()
         throws RejectedRun, IOException, InterruptedException {
-      digest = digest == null ? read(logs -> parts.comparer.digest(logs, tar.bytes())) : digest;
-      if (!read(logs -> parts.comparer.hasLogsOf(logs, digest, found))) {
+
+      if (!read(logs -> parts.comparer.hasLogsOf(logs, found))) {
         return Optional.of(UploadReceipt.CONFLICT);
       }
       return repeat(read(logs -> parts.comparer.validateRepeat(logs.asRepeated(), found)));
@@ -158,21 +154,21 @@ public record UploadPipeline(
 
     /** False if the logs are faulty. Only their job tells all that is wrong with them. */
     private boolean learnDigest() throws RejectedRun, IOException, InterruptedException {
-      if (digest == null && found != null && found.isValidated()) {
-        digest = read(logs -> asKnown(logs, parts.comparer.digestOfStored(logs, tar.bytes())));
-      } else if (digest == null) {
+      if (digest == null) {
+        RunRow known = found != null && found.isValidated() ? found : null;
         try {
-          digest = read(logs -> asKnown(logs, parts.comparer.digest(logs, tar.bytes())));
-        } catch (RejectedRun _) {
+          digest =
+              read(
+                  logs ->
+                      parts.comparer.digest(request.batch(), request.call().origin(), logs, known));
+        } catch (RejectedRun e) {
+          if (known != null) {
+            throw e;
+          }
           mustBeValidated = true;
         }
       }
       return digest != null;
-    }
-
-    private String asKnown(RunSource logs, String own)
-        throws RejectedRun, IOException, InterruptedException {
-      return parts.comparer.asKnownTo(request.batch(), request.call().origin(), logs, own);
     }
 
     private Entry entry(UploadRequest asked, Outline outline, List<String> warnings) {

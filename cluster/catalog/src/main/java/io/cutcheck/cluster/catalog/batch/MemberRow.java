@@ -30,13 +30,18 @@ public record MemberRow(
    *
    * @param tarHash null unless the stored run has the same logs in another tar
    * @param origins those that its own name has come from, the earliest first
-   * @param digest that of the logs, or null. It is {@link #UNREAD} while the run is not validated
+   * @param digest that of the events, or null. It is {@link #UNREAD} while the run is not validated
    */
   public record Sent(String tarHash, List<UploadOrigin> origins, String digest) {
     static final String UNREAD = "";
 
     public Sent {
       origins = Objects.requireNonNullElse(origins, List.of());
+    }
+
+    /** Whether 3.1 has taken the digest. One of events has a prefix. */
+    public boolean hasTextDigest() {
+      return digest != null && digest.matches("[0-9a-f]{64}");
     }
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
@@ -121,7 +122,12 @@ public record Upload(StoredFile file, List<RunUpload> runs)
       return Optional.empty();
     }
     UploadOrigin origin = upload.call().origin();
-    boolean isNew = !MemberTable.MEMBERS.has(tx, batch.id(), run.name());
+    MemberRow own = MemberTable.MEMBERS.get(tx, batch.id(), run.name()).orElse(null);
+    boolean isNew = own == null;
+    boolean lacksDigest = !isNew && own.sent().digest() == null && upload.digest() == null;
+    if (lacksDigest && upload.logs() == null && run.isValidated() && origin != null) {
+      return Optional.of(UploadOutcome.Kind.NEEDS_DIGEST);
+    }
     if (isNew && MemberTable.hasAnyFrom(tx, batch.id(), origin)) {
       MemberTable.requireNoneUnreadFrom(tx, batch.id(), origin);
       if (upload.digest() == null) {
