@@ -73,6 +73,31 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector));
   }
 
+  /**
+   * Waits for it to appear, and clicks it. A page that is filling in may move it between the aim
+   * and the press, so a click that lands elsewhere is dropped, and aimed again. One that is lost
+   * since the page has replaced its target stays lost.
+   */
+  void click(String selector) {
+    WebElement target = find(selector);
+    do {
+      driver.executeScript(
+          """
+          const [target] = arguments;
+          const aim = (window.aim = new AbortController());
+          addEventListener('click', (click) => {
+            aim.missed = target.isConnected && !click.composedPath().includes(target);
+            if (aim.missed) {
+              click.preventDefault();
+              click.stopPropagation();
+            }
+          }, {capture: true, once: true, signal: aim.signal});
+          """,
+          target);
+      target.click();
+    } while (Boolean.TRUE.equals(evaluate("(window.aim?.abort(), window.aim?.missed)")));
+  }
+
   /** The part of the first match that has this text. */
   WebElement findByText(String selector, String text, String part) {
     return driver.findElements(By.cssSelector(selector)).stream()
@@ -117,9 +142,13 @@ final class Browser implements AutoCloseable {
   }
 
   void awaitText(String selector, String part) {
-    Eventually.holds(
-        selector + " to say " + part,
-        () -> texts(selector).stream().anyMatch(text -> text.contains(part)));
+    try {
+      Eventually.holds(
+          selector + " to say " + part,
+          () -> texts(selector).stream().anyMatch(text -> text.contains(part)));
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + "; " + address() + " says " + texts("main"), e);
+    }
   }
 
   void hover(String selector) {

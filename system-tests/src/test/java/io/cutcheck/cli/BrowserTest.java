@@ -66,14 +66,14 @@ class BrowserTest {
   @Test
   void goesFromABatchToAWitnessAndGivesTheTerminalsReason() {
     open("");
-    browser.find("a[href='#/batches/night']").click();
+    browser.click("a[href='#/batches/night']");
     browser.awaitText(".groups li", "holds_lease");
     assertThat(browser.texts(".tile")).contains("3runs", "2failed", "0passed");
     assertThat(browser.texts(".tally h3").getFirst()).isEqualTo("two_leases");
     assertThat(browser.texts(".groups .badge"))
         .contains("⊘1 rejected", "!1 invalid", "▲1 warned", "✕1 failed");
 
-    browser.find("a[href$='leases/checks/suite/two_leases']").click();
+    browser.click("a[href$='leases/checks/suite/two_leases']");
     browser.find(".cut.witness");
     browser.awaitText(".diagnosis", "it did not happen");
     assertThat(browser.texts(".name.deciding text:not(.fold)")).containsExactly("a", "b");
@@ -88,13 +88,13 @@ class BrowserTest {
   @Test
   void theDiagramGoesFromTheCausesToEverything() throws IOException {
     open("runs/leases/checks/suite/two_leases");
-    browser.find(".diagnosis button").click();
+    browser.click(".diagnosis button");
     browser.awaitText(".diagnosis", "Its margin is 3");
     browser.find(".cut.witness");
     assertThat(browser.texts(".event")).hasSize(6).contains("lease timed out");
-    browser.find("#scope").click();
+    browser.click("#scope");
     browser.find("[data-event='server:3']");
-    browser.find("[data-event='server:2'] .dot").click();
+    browser.click("[data-event='server:2'] .dot");
     browser.find(".event.chosen");
     assertThat(browser.texts(".event.concurrent")).hasSize(2);
     browser.find("[name=variable]").sendKeys("nothing", Keys.ENTER);
@@ -129,7 +129,7 @@ class BrowserTest {
   @Test
   void aLinkKeepsTheLanesAndThePlace() {
     open("runs/leases/checks/suite/two_leases?all=true");
-    browser.find(".name:not(.deciding) .fold").click();
+    browser.click(".name:not(.deciding) .fold");
     browser.awaitText(".aside", "1 more process");
     browser.press("d", Keys.ARROW_RIGHT);
     Eventually.holds("the address to follow", () -> browser.address().contains("at=1"));
@@ -168,10 +168,10 @@ class BrowserTest {
     browser.press(Keys.ENTER);
     browser.find(".cut.miss");
     browser.awaitText(".diagnosis", "comes closest");
-    browser.find("a[href$='schedule=true']").click();
+    browser.click("a[href$='schedule=true']");
     browser.find(".cut.schedule");
 
-    browser.find(".ask button[title=night]").click();
+    browser.click(".ask button[title=night]");
     browser.awaitText(".counts", "1 avoidable");
     browser.awaitText(".counts", "1 held");
   }
@@ -180,7 +180,7 @@ class BrowserTest {
   void aQueryIsAskedUnderTheSkewThatIsShown() {
     open("runs/leases/checks/suite/two_leases");
     browser.find(".skew").sendKeys("2");
-    browser.find(".ask .primary").click();
+    browser.click(".ask .primary");
     browser.awaitText("h1", "Your query");
     browser.awaitText(".heading .badge", "✓never_held");
     assertThat(browser.find(".skew").getDomProperty("value")).isEqualTo("2");
@@ -210,12 +210,12 @@ class BrowserTest {
     assertThat(ran.exit()).as(ran.err()).isEqualTo(1);
     browser.open(file.toUri());
     browser.awaitText(".groups .badge", "1 rejected");
-    browser.find("a[href$='hostile/checks/suite/two_leases']").click();
+    browser.click("a[href$='hostile/checks/suite/two_leases']");
     assertLabelIsText();
     assertThat(browser.find(".band.deciding rect").getCssValue("fill"))
         .isNotEqualTo("rgb(0, 0, 0)");
     assertThat(browser.evaluate("performance.getEntriesByType('resource').length")).isEqualTo(0L);
-    browser.find("#scope").click();
+    browser.click("#scope");
     browser.awaitText("#scope", "only the causes");
   }
 
@@ -343,7 +343,7 @@ class BrowserTest {
       assertThat(browser.texts(".message-label")).isNotEmpty();
       assertThat(browser.bytesFetched()).isBetween(20_000L, 1_000_000L);
 
-      browser.find("#scope").click();
+      browser.click("#scope");
       browser.awaitText("#scope", "only the causes");
       browser.drag(".canvas", -200);
       browser.press(Keys.END);
@@ -365,7 +365,7 @@ class BrowserTest {
   }
 
   private static void type(String query) {
-    browser.find("#query").click();
+    browser.click("#query");
     browser.find(".editor");
     browser.selectAll();
     browser.press(query);

@@ -206,11 +206,11 @@ class GateBrowserTest {
         """);
     ask(ENDLESS);
     browser.awaitText(".heading .badge", "running");
-    browser.find(".work button").click();
+    browser.click(".work button");
     browser.awaitText(".heading .badge", "cancelled");
-    browser.find(".ask .primary").click();
+    browser.click(".ask .primary");
     browser.awaitText(".heading .badge", "running");
-    browser.find(".work button").click();
+    browser.click(".work button");
     browser.awaitText(".heading .badge", "cancelled");
   }
 
@@ -221,7 +221,7 @@ class GateBrowserTest {
     team.submit("mon", "", run);
     team.submit("tue", "", run);
     open("batches/shared-mon");
-    browser.find(".groups a.chip").click();
+    browser.click(".groups a.chip");
     browser.find(".cut.witness");
     browser.open(browser.address());
     browser.find(".cut.witness");
@@ -284,7 +284,7 @@ class GateBrowserTest {
     browser.awaitText(".tags", "commit=3f1c9a");
     browser.awaitText(".note.short", "1 of the 2 runs");
     browser.awaitText(".note.gate", "On the line main, the gate exits with 1");
-    browser.find(".groups a.chip").click();
+    browser.click(".groups a.chip");
     browser.awaitText("main", "without the logs of this run");
 
     Files.writeString(
@@ -317,7 +317,7 @@ class GateBrowserTest {
     team("third").night("tue", "x", "--html", file);
 
     browser.open(file.toUri());
-    browser.find("a[href='#/batches/third-mon']").click();
+    browser.click("a[href='#/batches/third-mon']");
     browser.awaitText("main", "not in this saved page");
   }
 
@@ -347,7 +347,7 @@ class GateBrowserTest {
     browser.awaitText(".tile", "1passed");
     cluster.api(0).send("DELETE", "/v1/batches/lost-mon", BodyPublishers.noBody()).is(200);
     browser.find("body.stale main[data-trouble*='there is no batch lost-mon']");
-    browser.find(".heading button").click();
+    browser.click(".heading button");
     browser.awaitText(".heading .note", "there is no batch lost-mon");
 
     browser.evaluate("void (fetch = () => Promise.reject(new TypeError('Failed to fetch')))");
@@ -355,7 +355,7 @@ class GateBrowserTest {
   }
 
   private static void ask(String query) {
-    browser.find("#query").click();
+    browser.click("#query");
     browser.find(".editor");
     browser.press(query);
     browser.press(Keys.ENTER);

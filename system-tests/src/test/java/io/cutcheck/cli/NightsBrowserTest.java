@@ -72,7 +72,7 @@ class NightsBrowserTest {
     assertThat(browser.texts(".trend h3")).first().isEqualTo("two_leaders");
     long fetched = assertSmallAndAccessible("home", 0);
 
-    browser.find("a.name").click();
+    browser.click("a.name");
     browser.awaitText("h2.issues", "1 new, 0 back, 1 ongoing");
     assertThat(browser.texts(".issue .badge")).first().isEqualTo("✕new");
     browser.awaitText(".tags", "commit=");
@@ -104,7 +104,7 @@ class NightsBrowserTest {
     browser.awaitText(".issue .badge", "gone");
     List<String> ids = browser.texts(".issue code");
     browser.assertAccessible();
-    browser.find(".issue h3 a").click();
+    browser.click(".issue h3 a");
     browser.awaitText("h1", "Issue " + ids.getFirst());
     browser.open(browser.address());
 
@@ -115,21 +115,21 @@ class NightsBrowserTest {
     browser.evaluate(
         "void (fetch = (real => (url, call) => (call.method == 'PUT' && (self.sent = call.headers),"
             + " real(url, call)))(fetch))");
-    browser.find("#mute").click();
+    browser.click("#mute");
     browser.awaitText(".issue.muted .remark", "<b>PAY-412</b>");
     assertThat(browser.evaluate("self.sent['Cutcheck-Sent-At']")).asString().matches("[0-9]+");
     browser.assertAccessible();
-    browser.find("#mute").click();
+    browser.click("#mute");
     browser.find(".issue.failed");
 
     browser.find("[name=into]").sendKeys("nonsense");
-    browser.find("#merge").click();
+    browser.click("#merge");
     browser.awaitText(".note.failed", "nonsense");
     browser.find("[name=into]").clear();
     browser.find("[name=into]").sendKeys(ids.get(1));
-    browser.find("#merge").click();
+    browser.click("#merge");
     browser.awaitText("h1", "Issue " + ids.get(1));
-    browser.find(".merged button").click();
+    browser.click(".merged button");
     browser.awaitText("h1", "Issue " + ids.getFirst());
     browser.assertNoErrors();
   }

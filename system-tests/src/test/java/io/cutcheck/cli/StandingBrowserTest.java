@@ -101,7 +101,7 @@ class StandingBrowserTest {
     Path run = team.runs(".").getFirst();
     team.night("mon", "", run);
     open("batches/curious-mon");
-    browser.find("#query").click();
+    browser.click("#query");
     browser.find(".editor");
     browser.press("possibly any(p.w for p in procs)", Keys.ENTER);
 
@@ -183,7 +183,7 @@ class StandingBrowserTest {
     browser.awaitText(row("grown-mon"), "passes");
     team.submit("mon", ".");
     browser.awaitText(row("grown-mon") + " .badge.incomplete", "gate it again");
-    browser.find(row("grown-mon") + " a.name").click();
+    browser.click(row("grown-mon") + " a.name");
     browser.awaitText(".note.gate.incomplete", "must be gated again");
     team.night("mon", "");
     browser.awaitText(".note.gate.passed", "the gate exits with 0");
@@ -202,7 +202,7 @@ class StandingBrowserTest {
     open("suites/fixed/issues/" + issue);
     browser.find("#resolve");
     browser.assertAccessible();
-    browser.find("#resolve").click();
+    browser.click("#resolve");
     Eventually.holds("that it is resolved", () -> browser.texts("#resolve").isEmpty());
     browser.awaitText(".issue", "resolved");
     assertThat(team.submit("pr", "x", "--fail-on-new", "--base=main", "--runs=1").exit()).isOne();

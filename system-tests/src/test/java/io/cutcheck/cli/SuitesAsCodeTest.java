@@ -188,7 +188,7 @@ class SuitesAsCodeTest {
       browser.assertAccessible();
       browser.open(cluster.url(0) + "/#/batches/busy");
       browser.awaitText(".spread", "Reached in 1 of 3 runs");
-      browser.find(".spread a.chip").click();
+      browser.click(".spread a.chip");
       browser.awaitText(".badge", "measured 140");
       browser.find(".cut.witness");
       browser.assertNoErrors();

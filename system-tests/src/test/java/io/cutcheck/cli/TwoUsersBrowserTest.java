@@ -31,9 +31,9 @@ class TwoUsersBrowserTest {
       String row = "tr:has(a[href='#/batches/pay-mon'])";
       browser.awaitText(row, "1 issue not excused");
       browser.awaitText(row, "a hidden suite");
-      browser.find(row + " a.name").click();
+      browser.click(row + " a.name");
       browser.awaitText(".note.warned", "may not read");
-      browser.find("#query").click();
+      browser.click("#query");
       browser.find(".editor");
       browser.press("possibly true");
       browser.press(Keys.ENTER);
@@ -52,7 +52,7 @@ class TwoUsersBrowserTest {
       browser.awaitText("#mute", "Mute");
 
       assertThat(pay.command("issues", "pay", "--mute", issue, "--note=PAY-7").exit()).isZero();
-      browser.find("#mute").click();
+      browser.click("#mute");
 
       browser.awaitText("#mute", "Unmute");
       assertThat(pay.command("issues", "pay").out()).contains("PAY-7");

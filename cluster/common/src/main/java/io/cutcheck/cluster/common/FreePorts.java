@@ -45,9 +45,10 @@ public final class FreePorts {
   public static synchronized int freeBlock(int count, int awayFrom) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = SLICE * ThreadLocalRandom.current().nextInt(FIRST / SLICE, (END - count) / SLICE);
+      // A probe holds its port for a moment, so only the ports of one's own slices are probed.
       if (Math.abs(first - awayFrom) > NEIGHBOURHOOD
-          && IntStream.range(first, first + count).allMatch(FreePorts::isFree)
-          && claim(first, count)) {
+          && claim(first, count)
+          && IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
         return first;
       }
     }
