@@ -69,6 +69,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [boxes](boxes.md) | halving the cuts for any formula, joins that yield their turn, and a peak by one flow |
 | | [shapes of runs](shapes-of-runs.md) | cliffs that come from fine timestamps and few processes |
 | | [lockstep](lockstep.md) | questions about quiet moments, lookups by value, and what five more systems showed |
+| | [repayment](repayment.md) | one sweep of exact clocks bounds a sum for each key |
 | | [earlier figures](earlier-figures.md) | what 1.0, 2.0 and 2.1 measured, on one machine and on up to 1,000 |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |

@@ -189,8 +189,10 @@ final class NearMisses {
     }
     // The engine offers these steps only for runs far longer than these.
     Proof lockstep = Proof.of(new Derivation.Lockstep(Derivation.BOUNDS));
+    Proof repayment = Proof.of(new Derivation.Repayment(Derivation.BOUNDS));
     Proof boxes = Proof.of(new Derivation.Boxes(Derivation.BOUNDS));
-    for (Proof proof : List.of(Proof.UNAIDED, anyShortProof(cut.length), boxes, lockstep)) {
+    for (Proof proof :
+        List.of(Proof.UNAIDED, anyShortProof(cut.length), boxes, lockstep, repayment)) {
       addClaim(target, new Outcome.NeverHeld("forged", ""), proof, false);
     }
     cut[random.nextInt(cut.length)] += random.nextBoolean() ? 1 : -1;

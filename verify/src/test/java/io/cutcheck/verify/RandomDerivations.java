@@ -71,6 +71,7 @@ final class RandomDerivations {
         yield new Derivation.StateSplit(process, starts, cases, several(2, () -> next(depth - 1)));
       }
       case 14 -> new Derivation.Boxes(next(depth - 1));
+      case 13 -> new Derivation.Repayment(next(depth - 1));
       case 15, 16 -> new Derivation.Lockstep(next(depth - 1));
       case 12 -> new Derivation.Factoring(next(depth - 1));
       default ->

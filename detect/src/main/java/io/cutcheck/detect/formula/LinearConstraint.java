@@ -13,6 +13,11 @@ public record LinearConstraint(List<StepFunction> parts, long bound, boolean exa
     return parts.stream().mapToLong(part -> part.valueAt(cut[part.process()])).sum();
   }
 
+  /** How many events change the sum. */
+  public int changes() {
+    return parts.stream().mapToInt(part -> part.size() - 1).sum();
+  }
+
   /** The sum can be no greater, even if every process were free of the others. */
   public long ceiling() {
     return parts.stream().mapToLong(part -> part.range().greatest()).sum();

@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Lists;

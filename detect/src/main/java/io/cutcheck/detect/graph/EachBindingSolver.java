@@ -4,6 +4,7 @@ import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;

@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.algebra.StringCodes;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.loops.FullCut;
 import io.cutcheck.detect.loops.TooManyValues;
 import io.cutcheck.query.Expr;

@@ -4,6 +4,7 @@ import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.column.RunIndexes;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.detect.plan.Planner;

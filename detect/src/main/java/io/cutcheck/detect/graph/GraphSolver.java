@@ -1,6 +1,7 @@
 package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.Decision;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.query.Expr;

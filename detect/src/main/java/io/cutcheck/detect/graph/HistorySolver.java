@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.history.SearchTooLarge;
 import io.cutcheck.detect.history.ValueOverflow;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Model;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;

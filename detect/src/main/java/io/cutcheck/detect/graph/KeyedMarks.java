@@ -1,5 +1,6 @@
 package io.cutcheck.detect.graph;
 
+import io.cutcheck.detect.order.ClockSweep;
 import io.cutcheck.detect.order.EventOrder;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;

@@ -1,6 +1,8 @@
 package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.limits.TooManyRows;
+import io.cutcheck.detect.order.ClockSweep;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.meter.Meter;

@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.scan.RowCursor;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
 import io.cutcheck.query.Expr;

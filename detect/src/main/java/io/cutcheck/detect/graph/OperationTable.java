@@ -4,6 +4,7 @@ import io.cutcheck.detect.history.Operations;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;

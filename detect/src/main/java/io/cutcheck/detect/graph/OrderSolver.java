@@ -3,6 +3,7 @@ package io.cutcheck.detect.graph;
 import io.cutcheck.detect.history.KeySearch;
 import io.cutcheck.detect.history.ScheduleSearch;
 import io.cutcheck.detect.history.SearchResult;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;

@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.meter.Meter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Optional;

@@ -39,6 +39,7 @@ import io.cutcheck.detect.rules.possibly.LockstepRule;
 import io.cutcheck.detect.rules.possibly.PeakGoal;
 import io.cutcheck.detect.rules.possibly.PivotRule;
 import io.cutcheck.detect.rules.possibly.PossiblyGoal;
+import io.cutcheck.detect.rules.possibly.RepaymentRule;
 import io.cutcheck.detect.rules.possibly.SliceRule;
 import io.cutcheck.detect.rules.possibly.StaircaseRule;
 import io.cutcheck.detect.rules.possibly.SumPeakRule;
@@ -119,6 +120,11 @@ public final class RuleTable {
               "lockstep",
               new LockstepRule(),
               "compares the values that change together wherever the regular part is true"),
+          method(
+              UnnormalisedGoal.class,
+              "repayment",
+              new RepaymentRule(),
+              "pays for each rise of each sum by the falls in its past"),
           method(
               UnnormalisedGoal.class,
               "boxes",

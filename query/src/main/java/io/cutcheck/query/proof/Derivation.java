@@ -81,6 +81,12 @@ public sealed interface Derivation {
   record Factoring(Derivation rest) implements Derivation {}
 
   /**
+   * Some disjuncts need a sum whose rises are all paid for by earlier falls. The others have {@code
+   * rest}.
+   */
+  record Repayment(Derivation rest) implements Derivation {}
+
+  /**
    * Halving the cuts refutes the disjuncts in which no box is hard. Unless all are, the others have
    * {@code rest}.
    */

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.graph;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.verify.order.PastSweep;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -35,7 +36,7 @@ final class Inversions {
     this.keys = keys;
     this.run = scope.run();
     this.meter = scope.meter();
-    this.sweep = new PastSweep(scope, _ -> true);
+    this.sweep = new PastSweep(scope.order(), scope.meter(), _ -> true);
     this.answeredAt = Chains.of(run.events(), IntArrayList.wrap(answers.events));
   }
 

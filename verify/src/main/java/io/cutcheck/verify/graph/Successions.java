@@ -3,6 +3,7 @@ package io.cutcheck.verify.graph;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
+import io.cutcheck.verify.order.PastSweep;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -44,7 +45,7 @@ final class Successions {
     this.meter = scope.meter();
     BitSet deadly = new BitSet();
     edges.deaths.forEach(death -> deadly.set(processOf(death) + 1));
-    this.sweep = new PastSweep(scope, process -> deadly.get(process + 1));
+    this.sweep = new PastSweep(scope.order(), scope.meter(), process -> deadly.get(process + 1));
     this.sides = new IntArrayList[2 * edges.nodes.count()];
     this.sooner = new int[2 * edges.count()];
     Chains bornAt = new Chains(run.events() + 1, edges.count());

@@ -99,6 +99,8 @@ public final class GroundChecker {
 
   private static boolean needsOnlyBounds(Derivation step) {
     return switch (step) {
+      case Derivation.Repayment it ->
+          Derivation.BOUNDS.equals(it.rest()) || needsOnlyBounds(it.rest());
       case Derivation.Boxes it -> Derivation.BOUNDS.equals(it.rest());
       case Derivation.Lockstep it ->
           Derivation.BOUNDS.equals(it.rest()) || needsOnlyBounds(it.rest());

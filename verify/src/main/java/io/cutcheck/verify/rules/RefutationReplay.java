@@ -16,6 +16,7 @@ import io.cutcheck.verify.run.Run;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.sums.NonLinearRelaxation;
 import io.cutcheck.verify.sums.PairProductRewriter;
+import io.cutcheck.verify.sums.RepaymentCheck;
 import io.cutcheck.verify.sums.SumBoundCheck;
 import io.cutcheck.verify.sums.SumFacts;
 import io.cutcheck.verify.term.GroundTerm;
@@ -75,6 +76,7 @@ final class RefutationReplay {
 
       case Derivation.Induction it -> hasHints(it.rest());
       case Derivation.Factoring _,
+          Derivation.Repayment _,
           Derivation.Boxes _,
           Derivation.Lockstep _,
           Derivation.DirectMessages _,
@@ -105,6 +107,7 @@ final class RefutationReplay {
           isFalseThroughout(open.term(), it.process()) ? List.of() : List.of(open);
       case Derivation.Factoring it ->
           replay(it.rest(), open.with(new PairProductRewriter(meter).rewrite(open.term())), facts);
+      case Derivation.Repayment it -> replay(it.rest(), withoutRepaid(open), facts);
       case Derivation.Boxes it ->
           new BoxesReplay(forms, meter).of(it, open, rest -> replay(it.rest(), rest, facts));
       case Derivation.Lockstep it ->
@@ -134,6 +137,12 @@ final class RefutationReplay {
         yield term.max() == 0 ? List.of() : List.of(open.with(term));
       }
     };
+  }
+
+  private OpenCase withoutRepaid(OpenCase open) {
+    List<GroundTerm> left =
+        RepaymentCheck.openAmong(open.term().disjuncts(), open.cuts().order(), forms, meter);
+    return open.with(left.isEmpty() ? Constant.ZERO : new TermBuilder(meter).extreme(true, left));
   }
 
   private boolean isFalseThroughout(GroundTerm term, int pivot) {

@@ -1,8 +1,7 @@
-package io.cutcheck.detect.graph;
+package io.cutcheck.detect.order;
 
 import io.cutcheck.detect.limits.EngineLimits;
-import io.cutcheck.detect.order.Edges;
-import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,7 +17,7 @@ import java.util.stream.IntStream;
  * is kept only while a later event needs it. The ticks of a skew are one chain, so a number for
  * each event says what passes through them. Cost: the messages times the columns.
  */
-final class ClockSweep {
+public final class ClockSweep {
   /** Clocks are merged many columns at a time. */
   private static final int COLUMNS_PER_STEP = 8;
 
@@ -38,7 +37,7 @@ final class ClockSweep {
   private int[] clock;
 
   /** Negative events are ignored. The others are those that it can be asked about. */
-  ClockSweep(EventOrder order, IntStream asked) {
+  public ClockSweep(EventOrder order, IntStream asked) {
     this.order = order;
     this.events = order.events();
     this.needs = order.needs();
@@ -56,7 +55,7 @@ final class ClockSweep {
   }
 
   /** By event, the least rank of a marked one that it is before; or the number of events. */
-  static int[] firstAfter(EventOrder order, IntPredicate isMarked) {
+  public static int[] firstAfter(EventOrder order, IntPredicate isMarked) {
     Events events = order.events();
     Edges needs = order.needs();
     int[] firsts = new int[events.count()];
@@ -74,24 +73,24 @@ final class ClockSweep {
     return firsts;
   }
 
-  int columnOf(int event) {
+  public int columnOf(int event) {
     return columnOfProcess[events.processOf(event)];
   }
 
   /** Whether an event, which has this column, is the present one or before it. At first none is. */
-  boolean has(int column, int event) {
+  public boolean has(int column, int event) {
     return clock[column] >= event || deadlines != null && deadlines[event] <= clock[TICK];
   }
 
   /** The same, for any event that it can be asked about, or a tick. */
-  boolean has(int event) {
+  public boolean has(int event) {
     return event < firstTick ? has(columnOf(event), event) : order.ranks()[event] <= clock[TICK];
   }
 
   /**
    * Whether it has the past of an event. It must have been told of that one, and of what it needs.
    */
-  boolean hasAllBefore(int event) {
+  public boolean hasAllBefore(int event) {
     for (int edge = needs.first(event); edge < needs.first(event + 1); edge++) {
       if (!has(needs.target(edge))) {
         return false;
@@ -101,7 +100,17 @@ final class ClockSweep {
   }
 
   /** Makes each event but the ticks the present one, after all in its past. */
-  void run(Meter meter, IntConsumer visitor) {
+  public void run(Meter meter, IntConsumer visitor) {
+    runWhile(
+        meter,
+        event -> {
+          visitor.accept(event);
+          return true;
+        });
+  }
+
+  /** The same, until the visitor says to stop. */
+  public void runWhile(Meter meter, IntPredicate visitor) {
     int[] users = new int[events.count()];
     for (int edge = 0; edge < needs.first(firstTick); edge++) {
       users[needs.target(edge)]++;
@@ -149,7 +158,9 @@ final class ClockSweep {
       if (own != TICK) {
         clock[own] = event;
       }
-      visitor.accept(event);
+      if (!visitor.test(event)) {
+        return;
+      }
       if (users[event] > 0) {
         if (spare.isEmpty()) {
           requireRoom(current.length + saved.size() + 1L);

@@ -1,9 +1,8 @@
-package io.cutcheck.verify.graph;
+package io.cutcheck.verify.order;
 
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
-import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -16,7 +15,7 @@ import java.util.stream.IntStream;
  * Vector clocks give what its messages put there. A path needs at most one jump by the wall clocks,
  * so the ticks' labels give the rest.
  */
-final class PastSweep {
+public final class PastSweep {
   private static final int ENTRIES_PER_STEP = 16;
 
   private final Run run;
@@ -36,10 +35,10 @@ final class PastSweep {
    *
    * @param followed the processes about whose events it is exact. It may miss the others'
    */
-  PastSweep(CheckScope scope, IntPredicate followed) {
-    this.run = scope.run();
-    this.order = scope.order();
-    this.meter = scope.meter();
+  public PastSweep(HappenedBefore order, Meter meter, IntPredicate followed) {
+    this.run = order.run();
+    this.order = order;
+    this.meter = meter;
     this.places = new int[run.processes()];
     int width = 1;
     for (int process = 0; process < places.length; process++) {
@@ -49,13 +48,13 @@ final class PastSweep {
   }
 
   /** Whether an event of this process is the present one, or before it. */
-  boolean has(int process, int event) {
+  public boolean has(int process, int event) {
     return clock[places[process]] > event
         || lastTick > 0 && order.firstTickAfter(event) <= lastTick;
   }
 
   /** Whether all that is before an event is before the present one. It must have been shown. */
-  boolean hasPastOf(int event) {
+  public boolean hasPastOf(int event) {
     for (int slot = run.firstReceipts()[event]; slot < run.firstReceipts()[event + 1]; slot++) {
       int send = run.sendsReceived()[slot];
       if (!has(run.processOf(send), send)) {
@@ -67,7 +66,7 @@ final class PastSweep {
   }
 
   /** Shows each event to the test, until it is true of one. */
-  boolean anyEvent(IntPredicate test) {
+  public boolean anyEvent(IntPredicate test) {
     int[] receipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
     int[] uses = new int[run.events()];

@@ -1,8 +1,8 @@
-package io.cutcheck.detect.graph;
+package io.cutcheck.detect.limits;
 
 /** A limit on memory has been reached. The message says what there was too much of. */
-final class TooManyRows extends RuntimeException {
-  TooManyRows(String what) {
+public final class TooManyRows extends RuntimeException {
+  public TooManyRows(String what) {
     super(what, null, false, false);
   }
 }
