@@ -18,7 +18,7 @@ no bound followed from it, and a new user could not predict its answer from 2,80
 | an absence is tested without the run that opened the bug | with it, any bug that was seen once would be closed in the end, however rare |
 | only a whole night resets an allowance | [a shard of three failing runs](bugs/mute-takes-a-shards-rate.md) would else set it to 100% |
 | `--resolve` unmutes | the mute would excuse the return |
-| older nights close a bug at 3.1's chance, and are not converted | their rows lack only what they closed. With the new level they would excuse returns that 3.1 caught, and [they still excuse some](bugs/older-records-excuse-more.md) |
+| older nights close a bug at 3.1's chance, and are not converted | their rows lack only what they closed. With the new level they would excuse returns that 3.1 caught, and they still excused some until [3.1's tests were kept for them](older-records.md) |
 
 ## Dividing the level
 

@@ -295,7 +295,7 @@ Nobody else has checked what this reading itself has changed.
 
 | test | what it hid | now |
 | --- | --- | --- |
-| `RegressionsTest`'s first night's cap, 15 of 20 for 11; the upgrade's pull requests, which have only gross rises | **a false pass**: [older nights and mutes excuse more than they did](bugs/older-records-excuse-more.md) | two kinds of return are mended. The rest is a known issue, with two cases that are expected to fail |
+| `RegressionsTest`'s first night's cap, 15 of 20 for 11; the upgrade's pull requests, which have only gross rises | **a false pass**: [older nights and mutes excuse more than they did](bugs/older-records-excuse-more.md) | [mended](older-records.md) |
 | `MonthsOfNightsTest` played two projects for four, which no list says | nothing | four again |
 | `RegressionsTest.fingerprintsThatAreLongDeadHideNoSurge` had one of its four forerunners' cases | nothing | all four, two of them with a mute |
 | `FaultModelTest`'s reboot deleted the keeper's id, its damaged block came with lost rows, and its gate could exit with anything but 0 | nothing | the machine's memory goes, as at a reboot. The rows stay or go, and the gate must exit with 3 |

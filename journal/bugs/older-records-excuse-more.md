@@ -1,6 +1,6 @@
 # Nights and mutes of 3.1 excuse more than they did
 
-Mended in part, and still open.
+Mended by [keeping 3.1's tests for those records](../older-records.md). This entry has the attempts before that.
 
 ## How it showed
 
@@ -43,12 +43,12 @@ If they are all of one question, it so has 3.1's 1 in 1,000. The 1,500 random li
 | the shares of all tests that are not made go to mutes, which gives a lone mute 3.1's 1 in 100 ([the change](../trials/shares-by-totals/mutes.patch)) | it mends the mute, and breaks the bound: 16 false alarms in 1,440 gates with 200 muted fingerprints in 20 questions, where `MonthsOfNightsTest` allows 14. A mute's counts are not plain samples, so its slack is not spare |
 | no share for a fingerprint with too few failures to fail, by Tarone's rule ([the code](../trials/shares-by-totals)) | it mends the night too, for every fingerprint. But tonight's counts then choose the level, so more failures of one bug could turn another's failure into a pass |
 
-What is left: mutes, the other fingerprints, several questions at once, and the returns. The next thing to try is 3.1's level only for a suite's sole mute, with a simulation of that case. To agree on every return would take 3.1's rule beside the new one.
+What that left: mutes, the other fingerprints, several questions at once, and the returns.
 
 ## Test
 
 `OpenAndClosedTest.alsoARareOneThatHadSurged` and `andOneWhoseWaysWereEachTooRareToTell` fail without the fix.
-`RegressionsTest.norDoItsNightsBesideOtherOpenBugs` failed before the shares moved, and `andExcuseNoHigherRateThanTheyDid` is expected to fail. `GateModel` has the new levels.
+`RegressionsTest.norDoItsNightsBesideOtherOpenBugs` failed before the shares moved, and `andExcuseNoHigherRateThanTheyDid` failed until 3.1's tests were kept. `GateModel` has the new levels.
 
 ## Cost
 

@@ -109,7 +109,9 @@ class MonthsOfNightsTest {
         MuteRates.measure("main", MuteRates.unrated(_ -> true, line.nights), line.nights);
     List<Fingerprint> prints = rates.stream().map(it -> LineBugs.fingerprint(it.bug())).toList();
     List<String> ids = prints.stream().map(Fingerprint::id).toList();
-    line.issues.add(IssueRow.of(ids.getFirst(), ids, new IssueRow.Mute(null, rates, null), null));
+    line.issues.add(
+        IssueRow.of(
+            ids.getFirst(), ids, new IssueRow.Mute(null, rates, null, null, false, true), null));
     return Set.copyOf(prints);
   }
 

@@ -343,7 +343,11 @@ class NightComparisonTest {
             .toList();
     List<String> prints = Stream.of(all).map(NightComparisonTest::id).toList();
     line.issues.add(
-        IssueRow.of(id(all[0]), prints, new IssueRow.Mute("known", failures, null), null));
+        IssueRow.of(
+            id(all[0]),
+            prints,
+            new IssueRow.Mute("known", failures, null, null, false, true),
+            null));
   }
 
   private void night(Failing... failing) {

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.gate;
 
 import static io.cutcheck.cluster.gate.PlayedCatalog.MAIN;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.CatalogCodec;
@@ -562,8 +561,14 @@ class RegressionsTest {
     oldMute(20, 2);
 
     assertThat(List.of(gate(PULL, 20, 9), gate(PULL, 20, 13))).containsExactly(0, 1);
-    // Expected to fail: journal/bugs/older-records-excuse-more.md.
-    assumeThat(gate(PULL, 20, 10)).isOne();
+    assertThat(gate(PULL, 20, 10)).isOne();
+    issues.unmute(played.now(), "s", way(0).id());
+    played.delete("b2");
+    played.delete("b3");
+    played.delete("b4");
+    gate(PULL, 20, 2);
+    mute(0);
+    assertThat(gate(PULL, 20, 10)).as("once it is stated again").isZero();
   }
 
   @Test
@@ -572,6 +577,24 @@ class RegressionsTest {
 
     assertThat(List.of(gate(PULL, 200, 20), gate(PULL, 200, 25))).containsExactly(0, 1);
     assertThat(gate(PULL, 200, 21)).isOne();
+  }
+
+  @Test
+  void orOnceALaterNightLacksTheBug() throws Exception {
+    oldNight(true, 200, 9, 5);
+    gate(MAIN, 200, 9);
+
+    assertThat(gate(PULL, 200, 9, 5)).as("3.1 took that for a return").isOne();
+    assertThat(gate(PULL, 200, 9, 1)).isZero();
+  }
+
+  @Test
+  void butOnlyUntilANightOfThisVersionHasReportedIt() throws Exception {
+    oldNight(true, 200, 9, 5, 1, 1, 1, 1, 1, 1);
+    assertThat(gate(PULL, 200, 9, 21)).isOne();
+    assertThat(gate(MAIN, 200, 9, 8, 1, 1, 1, 1, 1, 1)).isZero();
+
+    assertThat(gate(PULL, 200, 9, 21)).isZero();
   }
 
   @Test

@@ -22,16 +22,18 @@ public record IssueRow(
    * @param unratedSince when an older version stored it, with no failures; null once it has them
    * @param author the name of the token that made it; null if that is not known
    * @param anyCause whether each failure stands for all those of its question
+   * @param bounded whether 4.0 or later made it, under the gate's bound on false alarms
    */
   public record Mute(
       String note,
       List<MutedFailure> failures,
       Instant unratedSince,
       String author,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean anyCause) {
-    /** One whose author is not known. */
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean anyCause,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bounded) {
+    /** One of an older version, whose author is not known. */
     public Mute(String note, List<MutedFailure> failures, Instant unratedSince) {
-      this(note, failures, unratedSince, null, false);
+      this(note, failures, unratedSince, null, false, false);
     }
   }
 

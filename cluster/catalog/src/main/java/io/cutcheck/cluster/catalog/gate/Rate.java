@@ -26,6 +26,16 @@ public record Rate(int failed, int runs) {
     return new Rate(failed + other.failed, runs + other.runs);
   }
 
+  public Rate minus(Rate part) {
+    return new Rate(failed - part.failed, runs - part.runs);
+  }
+
+  /** Whether it fails over twice as often, or passes under half as often. */
+  public boolean isFarAbove(Rate other) {
+    return (long) failed * other.runs > 2L * other.failed * runs
+        || 2L * (runs - failed) * other.runs < (long) (other.runs - other.failed) * runs;
+  }
+
   /** A rate of no runs is unknown, and gives way to the other. */
   public Rate lower(Rate other) {
     return other.runs == 0 || runs > 0 && LOWEST_FIRST.compare(this, other) <= 0 ? this : other;

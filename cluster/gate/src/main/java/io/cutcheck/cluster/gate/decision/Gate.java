@@ -45,7 +45,8 @@ public record Gate(BatchFailures tonight, NightComparison answer, NightCompariso
         it.questions(),
         it.failures(),
         List.of(),
-        it.issueRuns());
+        it.issueRuns(),
+        List.of());
   }
 
   public boolean hasUnexcused() {

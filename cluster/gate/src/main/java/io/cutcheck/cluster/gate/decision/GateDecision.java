@@ -9,6 +9,8 @@ import io.cutcheck.cluster.gate.history.ErrorBudget;
 import io.cutcheck.cluster.gate.history.FisherTest;
 import io.cutcheck.cluster.gate.history.LineBugs;
 import io.cutcheck.cluster.gate.history.LineMutes;
+import io.cutcheck.cluster.gate.history.News;
+import io.cutcheck.cluster.gate.older.OlderRule;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
@@ -33,22 +35,16 @@ import java.util.stream.Stream;
  * The gate's rule. A failure is <i>news</i> unless its bug is open on the line and within its
  * allowance, and <i>alarming</i> if it is news that no mute or merge excuses either. How failures
  * are grouped into issues has no part in that. {@link ErrorBudget} counts the tests that are made
- * here.
+ * here. What rests on records from before 4.0 must also pass {@link OlderRule}.
  */
 final class GateDecision {
-  /** Why the line does not excuse a failure. */
-  enum News {
-    NEW,
-    BACK,
-    ESCALATING
-  }
-
   /** One bug's allowance, and the level at which it is held to that. */
   private record RateLimit(AllowedRates rates, FisherTest chance) {}
 
   private final BatchFailures tonight;
   private final LineBugs line;
   private final LineMutes mutes;
+  private final OlderRule older;
   private final ErrorBudget budget;
   private final Map<Bug, FisherTest> ofCommonest = new HashMap<>();
   private final Map<Bug, News> news = new HashMap<>();
@@ -60,7 +56,12 @@ final class GateDecision {
    * @param merges the ids of the fingerprints that people have called one bug, for each such bug
    */
   GateDecision(
-      BatchFailures tonight, LineBugs line, LineMutes mutes, Collection<Set<String>> merges) {
+      BatchFailures tonight,
+      LineBugs line,
+      LineMutes mutes,
+      Collection<Set<String>> merges,
+      OlderRule older) {
+    this.older = older;
     this.tonight = tonight;
     this.line = line;
     this.mutes = mutes;
@@ -110,6 +111,15 @@ final class GateDecision {
         .forEach(
             (_, bugs) ->
                 holdTogether(bugs, line::allowance, bug -> news.put(bug, News.ESCALATING)));
+    failing.forEach(this::holdToOlderRule);
+  }
+
+  private void holdToOlderRule(Bug bug) {
+    older.whyNews(bug).ifPresent(why -> news.putIfAbsent(bug, why));
+    if (older.isBeyondMute(bug)) {
+      muted.remove(bug);
+      beyondMute.add(bug);
+    }
   }
 
   private Optional<News> whyNews(Bug bug) {
@@ -203,7 +213,9 @@ final class GateDecision {
     if (!all.isEmpty()) {
       AllowedRates allowance = line.allowance(all);
       all.addAll(unreported);
-      if (allowance.lower().runs() > 0 && !exceeds(all, _ -> allowance)) {
+      if (allowance.lower().runs() > 0
+          && !exceeds(all, _ -> allowance)
+          && older.allowsMerged(all)) {
         merged.addAll(unreported);
       }
     }

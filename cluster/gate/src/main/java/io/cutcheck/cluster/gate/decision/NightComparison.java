@@ -3,11 +3,12 @@ package io.cutcheck.cluster.gate.decision;
 import io.cutcheck.cluster.catalog.gate.BugRecord.State;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.gate.batch.BatchFailures;
-import io.cutcheck.cluster.gate.decision.GateDecision.News;
 import io.cutcheck.cluster.gate.history.KnownIssues;
 import io.cutcheck.cluster.gate.history.LineBugs;
 import io.cutcheck.cluster.gate.history.LineMutes;
+import io.cutcheck.cluster.gate.history.News;
 import io.cutcheck.cluster.gate.history.RecordedLine;
+import io.cutcheck.cluster.gate.older.OlderRule;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
@@ -74,7 +75,9 @@ public final class NightComparison {
         (question, wording) -> wording.equals(ANY_WORDING) || tonight.asks(question, wording);
     var nights = new ArrayList<NightCounts>();
     line.nights().forEach(night -> nights.add(new NightCounts(night, counts)));
-    rule = new GateDecision(tonight, bugs, mutes, known.merges());
+    rule =
+        new GateDecision(
+            tonight, bugs, mutes, known.merges(), new OlderRule(tonight, line, mutes, known));
     nights.forEach(sorter::remember);
     unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
     variants = sorter.sort(tonight.runs());

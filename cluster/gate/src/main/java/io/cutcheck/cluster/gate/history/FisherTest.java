@@ -14,15 +14,9 @@ public record FisherTest(double level) {
   /** Small counts can have just the chance in question, and rounding must not decide then. */
   private static final double ROUNDING = 1e-9;
 
-  /** Whether it fails over twice as often, or passes under half as often, and not by chance. */
+  /** Whether it is far above the allowance, and not by chance. */
   public boolean exceeds(Rate rate, Rate allowance) {
-    long failed = rate.failed();
-    long passed = rate.runs() - failed;
-    boolean isFarAbove =
-        failed * allowance.runs() > 2L * allowance.failed() * rate.runs()
-            || 2 * passed * allowance.runs()
-                < (long) (allowance.runs() - allowance.failed()) * rate.runs();
-    return isFarAbove && isUnlikely(rate, allowance);
+    return rate.isFarAbove(allowance) && isUnlikely(rate, allowance);
   }
 
   public boolean exceeds(Rate rate, AllowedRates allowance) {
@@ -53,7 +47,7 @@ public record FisherTest(double level) {
   }
 
   /** That these runs get so many, if the failures of both fall evenly on the runs of both. */
-  private boolean isUnlikely(Rate rate, Rate other) {
+  public boolean isUnlikely(Rate rate, Rate other) {
     Rate both = rate.plus(other);
     var even = HypergeometricDistribution.of(both.runs(), both.failed(), rate.runs());
     // The tail's first term mostly settles it, at a fraction of the cost.

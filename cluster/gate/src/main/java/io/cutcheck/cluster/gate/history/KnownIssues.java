@@ -86,7 +86,7 @@ public final class KnownIssues {
   }
 
   /** Whether a mute may have covered it at some time, by itself or through a merge. */
-  boolean wasEverMuted(Fingerprint print) {
+  public boolean wasEverMuted(Fingerprint print) {
     return hasHadMutes
         && issueOf(print)
             .map(rows::get)

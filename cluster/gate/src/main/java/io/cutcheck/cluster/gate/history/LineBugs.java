@@ -32,13 +32,13 @@ public final class LineBugs {
       var rates = new NightRates(night);
       if (number > line.checkpoint().night()) {
         resolve(line.resolutions(), number - 1);
-        OlderNights.withholdDoubtful(night, rates, this, known);
-        OlderNights.reopened(night, rates, this)
+        OlderNights.withholdDoubtful(rates, this, known);
+        OlderNights.reopened(rates, this)
             .forEach(bug -> records.put(bug, record(bug).closed(State.ABSENT)));
         rates.bugs().forEach(bug -> records.computeIfAbsent(bug, BugRecord::unreported));
         long at = number;
         records.replaceAll((bug, it) -> rates.asks(bug) ? after(it, at, rates) : it);
-        close(night.closes() == null ? OlderNights.closedBy(rates, this) : night.closes(), rates);
+        close(rates.isOlder() ? OlderNights.closedBy(rates, this) : night.closes(), rates);
       }
       nights.put(number, rates);
       number++;

@@ -4,8 +4,10 @@ import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.Rate;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,10 +29,14 @@ public final class LineMutes {
 
   private final Set<Bug> named = new LinkedHashSet<>();
 
+  private final List<List<Bug>> older = new ArrayList<>();
+  private final Set<Bug> unmeasured = new HashSet<>();
+
   public LineMutes(KnownIssues known, RecordedLine line, LineBugs bugs) {
     this.bugs = bugs;
     for (IssueRow issue : known.muted()) {
       var lookup = new MuteLookup(line, bugs, issue);
+      var its = new ArrayList<Bug>();
       lookup
           .allowances()
           .forEach(
@@ -42,9 +48,14 @@ public final class LineMutes {
                         questionOf(bug), allowance, BinaryOperator.maxBy(LOWEST_FIRST));
                   } else {
                     allowances.put(bug, allowance);
+                    its.add(bug);
                   }
                 }
               });
+      if (!issue.mute().value().bounded()) {
+        older.add(its);
+        unmeasured.addAll(lookup.unmeasured());
+      }
     }
   }
 
@@ -55,6 +66,16 @@ public final class LineMutes {
   /** Those that the mutes name. A mute of any cause names one for each question. */
   public Stream<Bug> bugs() {
     return named.stream();
+  }
+
+  /** The bugs of each mute that a version before 4.0 has made. */
+  public List<List<Bug>> older() {
+    return older;
+  }
+
+  /** Whether such a mute has a rate for it that no whole night of this line has given. */
+  public boolean isUnmeasured(Bug bug) {
+    return unmeasured.contains(bug);
   }
 
   /** Whether it has an allowance of its own. */

@@ -26,13 +26,21 @@ public record MuteLookup(RecordedLine line, LineBugs bugs, IssueRow issue) {
       Rate muted = it.rate().lower(noted.getOrDefault(it.bug(), Rate.NONE));
       Rate first = firstNights(it.bug());
       // A rate that this line's whole nights gave is made surer by later ones, but never lower.
-      boolean isOwn = it.line() != null && !it.guessed() && it.shortBatch() == 0;
-      int least = isOwn ? (int) Math.round(muted.share() * first.runs()) : 0;
+      int least = isOwn(it) ? (int) Math.round(muted.share() * first.runs()) : 0;
       allowances.putIfAbsent(
           it.bug(),
           new AllowedRates(muted, new Rate(Math.max(least, first.failed()), first.runs())));
     }
     return allowances;
+  }
+
+  /** Those whose rates are not from whole nights of this line. */
+  List<Bug> unmeasured() {
+    return held().stream().filter(it -> !isOwn(it)).map(MutedFailure::bug).toList();
+  }
+
+  private static boolean isOwn(MutedFailure it) {
+    return it.line() != null && !it.guessed() && it.shortBatch() == 0;
   }
 
   /** The rates that were stored for this line, as they count now. */

@@ -13,14 +13,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** How often each bug came on one night, in every wording that the night was asked. */
-final class NightRates {
+public final class NightRates {
   private final Night night;
   private final Map<List<String>, Night.Asked> asked = new HashMap<>();
   private final Map<Bug, Integer> seen = new LinkedHashMap<>();
   private final Map<Bug, Night.Reported> reported = new HashMap<>();
   private final Set<Bug> news = new HashSet<>();
 
-  NightRates(Night night) {
+  public NightRates(Night night) {
     this.night = night;
     night.questions().forEach(it -> asked.put(List.of(it.question(), it.wording()), it));
     night.seen().forEach(it -> seen.merge(it.bug(), it.runs(), Math::max));
@@ -33,16 +33,30 @@ final class NightRates {
     reported.values().removeIf(doubtful);
   }
 
+  public int runs() {
+    return night.runs();
+  }
+
+  /** Whether 3.0 or 3.1 has recorded it. */
+  boolean isOlder() {
+    return night.closes() == null;
+  }
+
+  /** Whether it may seem to report what was only excused, as those of 3.0 do. */
+  public boolean isDoubtful() {
+    return night.withheld() == null;
+  }
+
   /** Reported or not. */
-  Set<Bug> bugs() {
+  public Set<Bug> bugs() {
     return seen.keySet();
   }
 
-  boolean reports(Bug bug) {
+  public boolean reports(Bug bug) {
     return reported.containsKey(bug);
   }
 
-  boolean reportsAsNews(Bug bug) {
+  public boolean reportsAsNews(Bug bug) {
     return reports(bug) && reported.get(bug).news();
   }
 
@@ -51,7 +65,7 @@ final class NightRates {
   }
 
   /** Whether an earlier attempt at tonight has failed on it, so that it is to be judged afresh. */
-  boolean isRetried(Bug bug) {
+  public boolean isRetried(Bug bug) {
     return withholds(bug) && !news.contains(bug);
   }
 
@@ -65,16 +79,16 @@ final class NightRates {
   }
 
   /** Whether it is whole, and has decided the bug's question in every run. */
-  boolean wouldShow(Bug bug) {
+  public boolean wouldShow(Bug bug) {
     return asks(bug) && question(bug).closed();
   }
 
-  Rate rate(Bug bug) {
+  public Rate rate(Bug bug) {
     return rate(List.of(bug));
   }
 
   /** Of bugs of one question. A run fails that in one way, so their counts add up. */
-  Rate rate(Collection<Bug> bugs) {
+  public Rate rate(Collection<Bug> bugs) {
     int failed = 0;
     for (Bug bug : bugs) {
       failed += seen.getOrDefault(bug, 0);

@@ -2,27 +2,27 @@ package io.cutcheck.cluster.gate.history;
 
 import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord;
-import io.cutcheck.cluster.catalog.gate.Night;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * Supplies the facts that nights of 3.0 and 3.1 lack, so that they close bugs about as soon as they
- * did. What they still excuse is in journal/bugs/older-records-excuse-more.md.
+ * Supplies the facts that nights of 3.0 and 3.1 lack, so that a line does not count what they had
+ * ended among its open bugs. {@code OlderRule} bounds what they excuse.
  */
-final class OlderNights {
+public final class OlderNights {
   /** At this chance those releases took an absence for a fix. */
   private static final double CHANCE_OF_ABSENCE = 0.01;
 
-  private static final FisherTest SURGE = new FisherTest(0.001);
+  /** And at this one a rise for a surge. */
+  public static final FisherTest SURGE = new FisherTest(0.001);
 
   private OlderNights() {}
 
   /** 3.0 also reported what only a mute had excused, and the variants and surges that it missed. */
-  static void withholdDoubtful(Night night, NightRates rates, LineBugs before, KnownIssues known) {
-    if (night.withheld() == null) {
+  static void withholdDoubtful(NightRates rates, LineBugs before, KnownIssues known) {
+    if (rates.isDoubtful()) {
       rates.withhold(
           it ->
               known.wasEverMuted(LineBugs.fingerprint(it.bug()))
@@ -38,8 +38,8 @@ final class OlderNights {
   /**
    * Those releases held an absence against a bug's rate since it was last news, not since it came.
    */
-  static List<Bug> reopened(Night night, NightRates rates, LineBugs before) {
-    return night.closes() == null ? before.open().filter(rates::reportsAsNews).toList() : List.of();
+  static List<Bug> reopened(NightRates rates, LineBugs before) {
+    return rates.isOlder() ? before.open().filter(rates::reportsAsNews).toList() : List.of();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.gate.history;
 
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.LineCheckpoint;
 import io.cutcheck.cluster.catalog.gate.MuteOnLine;
@@ -9,8 +10,12 @@ import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.gate.Resolution;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * All that is stored of one line and suite, before some batch's own night.
@@ -68,6 +73,22 @@ public record RecordedLine(
         .toList();
   }
 
+  /** The bugs that only nights of 3.0 and 3.1 have reported. */
+  public Set<Bug> inherited() {
+    Set<Bug> bugs = reported(nights.stream().filter(it -> it.closes() == null));
+    if (!bugs.isEmpty()) {
+      bugs.removeAll(reported(nights.stream().filter(it -> it.closes() != null)));
+    }
+    return bugs;
+  }
+
+  private static Set<Bug> reported(Stream<Night> nights) {
+    return nights
+        .flatMap(Night::reported)
+        .map(Night.Reported::bug)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   /** That of the night that follows these. */
   long nextNumber() {
     return firstNumber + nights.size();
@@ -100,9 +121,13 @@ public record RecordedLine(
       return Optional.empty();
     }
     long number = firstNumber + from + Math.ceilDiv(since.size(), 2);
+    // What only older nights excuse is forgotten with the last of them, as it was in 3.1.
+    Set<Bug> forgotten = inherited();
+    forgotten.removeAll(reported(nights.stream().skip(number - firstNumber)));
     List<BugRecord> bugs =
         new LineBugs(before(number), known)
             .records().stream()
+                .filter(it -> it.state() != BugRecord.State.OPEN || !forgotten.contains(it.bug()))
                 .sorted(
                     Comparator.comparing((BugRecord it) -> it.state() != BugRecord.State.OPEN)
                         .thenComparing(it -> it.state() != BugRecord.State.RESOLVED)

@@ -130,7 +130,8 @@ public final class IssueService {
             new MuteMeasurement(catalog, suite, listing, shown).now(anyCause),
             null,
             call.actor().isEmpty() ? null : call.actor(),
-            anyCause);
+            anyCause,
+            true);
     if (mute.failures().isEmpty()
         && prints(listing, shown).isEmpty()
         && listing.known().mute(shown).isEmpty()) {
