@@ -155,7 +155,7 @@ public final class Migration implements InitialRows {
 
   @Override
   public List<RowConversion> conversions() {
-    return Conversions.ALL;
+    return RowConversions.ALL;
   }
 
   private <T> T step(Step<T> step) throws IOException, InterruptedException {

@@ -3,14 +3,10 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.StrayMembers;
 import io.cutcheck.cluster.catalog.order.OrderRow;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
 import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
-import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -88,30 +84,6 @@ class BadRowsTest {
 
     assertThat(client.send(client.upload("new", "b"))).isEqualTo(UploadOutcome.Kind.REFUSED);
     assertThat(client.send(client.upload("new", "b"))).isEqualTo(UploadOutcome.Kind.CREATED);
-  }
-
-  @Test
-  void aRunAroundWhichVersion3RemovedItsBatchIsFreedByTheUpgrade() throws Exception {
-    var old = new Client(new MemoryCatalog());
-    old.run(old.upload("sound", "before"));
-    for (String batch : List.of("gone", "again")) {
-      old.run(old.upload("stray", "logs", batch, SuiteChoice.of("s"), Map.of("k", "v")));
-    }
-    for (String batch : List.of("gone", "again")) {
-      old.catalog.commit(
-          tx -> {
-            BatchTable.remove(tx, BatchTable.BATCHES.get(tx, batch).orElseThrow());
-            return null;
-          });
-    }
-    old.run(old.upload("last", "again"));
-    assertThat(old.problems()).isNotEmpty();
-
-    old.catalog.upgrade(StrayMembers.CONVERSION);
-
-    assertThat(old.problems()).isEmpty();
-    assertThat(old.run(new DeleteRun(old.now(), "stray"))).isTrue();
-    assertThat(old.stored("last").orElseThrow().batches()).containsExactly("again");
   }
 
   private void fill(String batch) {

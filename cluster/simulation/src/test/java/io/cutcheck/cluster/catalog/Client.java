@@ -47,26 +47,26 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Makes the commands that nodes would, with as little to say as a test can get by on. */
-final class Client {
-  static final List<String> NODES = List.of("n1", "n2", "n3");
-  static final int QUESTIONS = 2;
+public final class Client {
+  public static final List<String> NODES = List.of("n1", "n2", "n3");
+  public static final int QUESTIONS = 2;
 
   /** At the end of some logs, it makes another tar of them. */
-  static final String ANEW = " in another tar";
+  public static final String ANEW = " in another tar";
 
-  static final Duration RETENTION = Duration.ofMinutes(3);
+  public static final Duration RETENTION = Duration.ofMinutes(3);
 
-  static final NodeLimits LIMITS = new NodeLimits(10, 10, 10, 10, 1000);
+  public static final NodeLimits LIMITS = new NodeLimits(10, 10, 10, 10, 1000);
 
-  final MemoryCatalog catalog;
-  boolean certifies = true;
+  public final MemoryCatalog catalog;
+  public boolean certifies = true;
   private long serial;
 
-  Client() {
+  public Client() {
     this(new MemoryCatalog());
   }
 
-  Client(MemoryCatalog catalog) {
+  public Client(MemoryCatalog catalog) {
     this.catalog = catalog;
     NODES.forEach(
         node ->
@@ -79,7 +79,7 @@ final class Client {
     run(edit("first"));
   }
 
-  <R> R run(Command<R> command) {
+  public <R> R run(Command<R> command) {
     try {
       return catalog.execute(command);
     } catch (Unavailable e) {
@@ -88,12 +88,12 @@ final class Client {
   }
 
   /** Leaves what is due undone. */
-  <R> R runAlone(Command<R> command) {
+  public <R> R runAlone(Command<R> command) {
     return catalog.commit(command::apply);
   }
 
   /** One step of what is due. */
-  void workOff() {
+  public void workOff() {
     catalog.commit(
         tx -> {
           WorkOff.step(tx);
@@ -102,32 +102,32 @@ final class Client {
   }
 
   /** With a token that has these prefixes. */
-  Call as(String... prefixes) {
+  public Call as(String... prefixes) {
     return now().by("team", new Prefixes(List.of(prefixes)), Instant.EPOCH);
   }
 
-  Call now() {
+  public Call now() {
     return Call.at(catalog.position());
   }
 
-  StoreSuite edit(String text) {
+  public StoreSuite edit(String text) {
     return new StoreSuite(now(), StoreSuite.Mode.EDIT, "s", text, QUESTIONS, 1 << 30);
   }
 
-  StoredFile file(String content) {
+  public StoredFile file(String content) {
     return new StoredFile("f" + ++serial, blob(content), NODES, catalog.position());
   }
 
-  static Blob blob(String content) {
+  public static Blob blob(String content) {
     return Sha256.of(content.getBytes(UTF_8));
   }
 
-  Upload upload(String run, String batch) {
+  public Upload upload(String run, String batch) {
     return upload(run, "logs", batch, SuiteChoice.of("s"), Map.of());
   }
 
   /** As a node does it, which compares the logs with those that have the name. */
-  Upload upload(
+  public Upload upload(
       String run, String logs, String batch, SuiteChoice suite, Map<String, String> tags) {
     RunRow same = stored(run).filter(old -> old.facts().tar().equals(blob(logs))).orElse(null);
     StoredFile file = same == null || same.isLost() ? file(logs) : null;
@@ -152,11 +152,11 @@ final class Client {
   }
 
   /** The upload as a node sends it that has not read the logs. */
-  static Upload unread(Upload upload, Call call) {
+  public static Upload unread(Upload upload, Call call) {
     return unread(upload, call, true);
   }
 
-  static Upload unread(Upload upload, Call call, boolean early) {
+  public static Upload unread(Upload upload, Call call, boolean early) {
     RunUpload run = upload.runs().getFirst();
     var reading = new Unvalidated(LIMITS, List.of(), run.batch() != null, false, false);
     return new Upload(
@@ -180,29 +180,29 @@ final class Client {
                 early)));
   }
 
-  UploadOutcome.Kind send(Upload upload) {
+  public UploadOutcome.Kind send(Upload upload) {
     return run(upload).getFirst().kind();
   }
 
-  Reject reject(String run, String batch) {
+  public Reject reject(String run, String batch) {
     return new Reject(now(), batch, run, null, Rejections.problem("malformed", "bad"), "");
   }
 
-  StartOrder order(OrderRow.Kind kind, String batch) {
+  public StartOrder order(OrderRow.Kind kind, String batch) {
     return order(now(), kind, batch);
   }
 
-  StartOrder order(Call call, OrderRow.Kind kind, String batch) {
+  public StartOrder order(Call call, OrderRow.Kind kind, String batch) {
     return new StartOrder(
         call, kind, batch, kind == OrderRow.Kind.DELETE ? null : SuiteChoice.of("s"));
   }
 
   /** Each {@code h} is a failure. */
-  Publish publish(CheckRow check, String statuses) {
+  public Publish publish(CheckRow check, String statuses) {
     return publish(check, Results.running(0).withStatuses(statuses));
   }
 
-  Publish publish(CheckRow check, Results results) {
+  public Publish publish(CheckRow check, Results results) {
     String statuses = results.statuses();
     StoredFile file = file(statuses);
     List<Failure> failures =
@@ -217,28 +217,28 @@ final class Client {
             new Publish.Item(check.id(), check.report(), file.whole(), findings, List.of(3L, 5L))));
   }
 
-  Optional<RunRow> stored(String run) {
+  public Optional<RunRow> stored(String run) {
     return catalog.inspect(rows -> RunTable.RUNS.get(rows, run));
   }
 
-  Optional<BatchRow> batch(String name) {
+  public Optional<BatchRow> batch(String name) {
     return catalog.inspect(rows -> BatchTable.BATCHES.get(rows, name));
   }
 
-  List<CheckRow> checks() {
+  public List<CheckRow> checks() {
     return catalog.inspect(rows -> CheckTable.CHECKS.values(rows).toList());
   }
 
-  void pass(Duration time) {
+  public void pass(Duration time) {
     LongStream.range(0, time.toMinutes()).forEach(_ -> run(new Tick(60_000)));
   }
 
-  List<String> alarms() {
+  public List<String> alarms() {
     return catalog.inspect(new ClusterOverview()::read).alarms();
   }
 
   /** Writes a row behind the commands' backs. Null deletes it. */
-  void overwrite(Key key, String json) {
+  public void overwrite(Key key, String json) {
     catalog.commit(
         tx -> {
           tx.write(key, json == null ? null : json.getBytes(UTF_8));
@@ -246,7 +246,7 @@ final class Client {
         });
   }
 
-  List<String> problems() {
+  public List<String> problems() {
     return catalog.inspect(Recount::problems);
   }
 }

@@ -8,11 +8,8 @@ import io.cutcheck.cluster.catalog.batch.DeclareBatch;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.StopBatch;
-import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CancelCheck;
-import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
@@ -21,9 +18,7 @@ import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.run.UploadOutcome;
-import io.cutcheck.cluster.catalog.team.TokenRow;
 import io.cutcheck.cluster.common.Clock;
-import io.cutcheck.cluster.common.Prefixes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,42 +72,6 @@ class SharedRunsTest {
   }
 
   @Test
-  void aCheckThatVersion3WroteGoesOnIfTheRunMayHaveBeenAskedBetweenTwoBatches() {
-    client.run(client.upload("r", "night"));
-    client.run(new AskCheck(client.now(), "r", "s"));
-    client.run(client.upload("r", "pull"));
-    dropWishes();
-
-    cancel("pull");
-    cancel("night");
-    assertThat(statuses()).isEqualTo("rr");
-    client.run(new CancelCheck(client.now(), "r", "s"));
-    assertThat(statuses()).isEqualTo("cc");
-  }
-
-  @Test
-  void orBeforeItsBatchWasAsked() {
-    client.run(client.upload("r", "logs", "b", null, Map.of()));
-    client.run(new AskCheck(client.now(), "r", "s"));
-    client.run(client.order(OrderRow.Kind.CHECK, "b"));
-    dropWishes();
-
-    cancel("b");
-    assertThat(statuses()).isEqualTo("rr");
-  }
-
-  @Test
-  void oneOfAPinnedRunIsWantedByItsDeletedBatch() {
-    client.run(client.upload("r", "b"));
-    client.run(new Pin(client.now(), "r", true));
-    client.run(client.order(OrderRow.Kind.DELETE, "b"));
-    dropWishes();
-
-    cancel("b");
-    assertThat(statuses()).isEqualTo("cc");
-  }
-
-  @Test
   void aTeamsOrdersNeitherAskNorCancelNorDeleteAnotherTeamsRun() {
     client.run(client.upload("ads-asked", "pay-1"));
     client.run(client.upload("ads-unasked", "logs", "pay-1", null, Map.of()));
@@ -131,23 +90,6 @@ class SharedRunsTest {
   }
 
   @Test
-  void norDoThoseThatANodeOfVersion3HasTaken() {
-    var token = new TokenRow("pay-ci", "hash", "write", new Prefixes(List.of("pay-")));
-    client.run(new TokenRow.Create(client.now(), token));
-    client.run(client.upload("ads-run", "pay-1"));
-    client.run(client.upload("pay-run", "pay-1"));
-    long now = client.catalog.position();
-    Call call =
-        CatalogCodec.MAPPER.convertValue(
-            Map.of("sentAt", now, "sentBy", now, "actor", "pay-ci", "epochSeconds", 0), Call.class);
-
-    client.run(client.order(call, OrderRow.Kind.DELETE, "pay-1"));
-
-    assertThat(client.stored("ads-run")).isPresent();
-    assertThat(client.stored("pay-run")).isEmpty();
-  }
-
-  @Test
   void aBatchCountsAsAskedThoughNoneOfItsRunsIsTheTeams() {
     client.run(client.upload("ads-run", "logs", "pay-1", null, Map.of()));
 
@@ -156,28 +98,6 @@ class SharedRunsTest {
     long id = client.batch("pay-1").orElseThrow().id();
     assertThat(client.catalog.<List<String>>inspect(rows -> BatchTable.versions(rows, id).toList()))
         .containsExactly("s@v1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aBatchDoesNotCancelWhatTheRunWasAskedUnderVersion3(boolean batchFirst) {
-    client.run(client.upload("r", batchFirst ? "b" : null));
-    client.run(client.upload("r", batchFirst ? null : "b"));
-    dropWishes();
-
-    cancel("b");
-    assertThat(statuses()).isEqualTo("rr");
-  }
-
-  @Test
-  void aBatchCancelsWhatItHadResumedUnderVersion3() {
-    client.run(client.upload("r", "first"));
-    cancel("first");
-    client.run(client.upload("r", "retry"));
-    dropWishes();
-
-    cancel("retry");
-    assertThat(statuses()).isEqualTo("cc");
   }
 
   @ParameterizedTest
@@ -325,11 +245,5 @@ class SharedRunsTest {
       client.pass(Duration.ofMinutes(1));
     }
     assertThat(client.stored("r")).isEmpty();
-  }
-
-  private void dropWishes() {
-    CheckRow check = client.checks().getFirst();
-    ObjectNode json = CatalogCodec.MAPPER.valueToTree(check);
-    client.overwrite(CheckTable.key(check.id()), json.without("wishes").toString());
   }
 }

@@ -2,11 +2,14 @@ package io.cutcheck.cluster.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.run.LoseFile;
 import io.cutcheck.cluster.catalog.run.LostFiles;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.UnplacedLogs;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -188,7 +191,13 @@ class LostLogsTest {
               }
               return null;
             });
-    stores.catalog().upgrade(UnplacedLogs.CONVERSION);
+    stores
+        .catalog()
+        .upgrade(
+            new RowConversion(
+                "run",
+                _ -> true,
+                (tx, row) -> UnplacedLogs.note(tx, CatalogCodec.read(row.value(), RunRow.class))));
   }
 
   private static void lose(SimulatedStores stores, FileRow file) throws IOException {

@@ -199,7 +199,7 @@ public final class BatchTable {
         .distinct();
   }
 
-  static BatchRow require(Rows rows, String name) {
+  public static BatchRow require(Rows rows, String name) {
     return BATCHES.get(rows, name).orElseThrow();
   }
 

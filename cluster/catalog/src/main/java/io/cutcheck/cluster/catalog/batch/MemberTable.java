@@ -295,7 +295,7 @@ public final class MemberTable {
     Rejections.forgetTwin(tx, batch, run);
   }
 
-  static void erase(Transaction tx, long batchId, MemberRow member) {
+  public static void erase(Transaction tx, long batchId, MemberRow member) {
     ResultTable.removeAll(tx, batchId, member.run());
     MEMBERS.delete(tx, batchId, member.run());
     UnvalidatedMembers.forget(tx, batchId, member.run());

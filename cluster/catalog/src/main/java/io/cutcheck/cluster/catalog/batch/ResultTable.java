@@ -25,6 +25,11 @@ public final class ResultTable {
 
   private ResultTable() {}
 
+  /** Whether the batch has asked for the check, or may have before it was deleted. */
+  public static boolean follows(Rows rows, String batch, CheckId check) {
+    return KeptRuns.KEPT.has(rows, batch, check.run()) || hasAsked(rows, batch, check);
+  }
+
   /** From now on, the batch follows this check, unless its run is only kept. */
   public static void ask(Transaction tx, String batch, CheckRow check) {
     if (!KeptRuns.KEPT.has(tx, batch, check.id().run())) {

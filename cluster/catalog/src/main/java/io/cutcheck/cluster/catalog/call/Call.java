@@ -1,9 +1,7 @@
 package io.cutcheck.cluster.catalog.call;
 
 import io.cutcheck.cluster.catalog.Refusal;
-import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.team.TokenRow;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.UploadOrigin;
 import java.time.Instant;
@@ -15,7 +13,7 @@ import java.time.Instant;
  * @param sentAt the position that its client has stated, or else that at which a node took it up
  * @param actor the name of its token, or empty
  * @param epochSeconds the time of day, for people only
- * @param prefixes those of its token. Null in an order that 3.0 has stored
+ * @param prefixes those of its token
  * @param undated whether its client has stated no position
  * @param origin that of the run which it uploads, or null if that is not known
  */
@@ -44,8 +42,8 @@ public record Call(
   }
 
   /** Whether it may change the run or batch of that name. */
-  public boolean mayChange(Rows rows, String name) {
-    return (prefixes == null ? TokenRow.prefixesOf(rows, actor) : prefixes).cover(name);
+  public boolean mayChange(String name) {
+    return prefixes.cover(name);
   }
 
   /**

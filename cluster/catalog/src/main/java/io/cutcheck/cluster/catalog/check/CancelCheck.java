@@ -25,8 +25,7 @@ public record CancelCheck(Call call, String run, String name) implements Command
       return 0;
     }
     List<CheckRow> checks = named(tx, stored, name);
-    boolean isWanted =
-        checks.stream().anyMatch(it -> !it.isFinal() && Wishes.of(tx, stored, it).anyWants());
+    boolean isWanted = checks.stream().anyMatch(it -> !it.isFinal() && it.wishes().anyWants());
     call.replace(tx, 0, isWanted, "the request for the check " + name + " of " + run);
     checks.forEach(check -> CheckTable.cancel(tx, call, Wishes.THE_RUN, stored, check));
     if (new CheckId(stored.id(), run, name).isSuite()) {

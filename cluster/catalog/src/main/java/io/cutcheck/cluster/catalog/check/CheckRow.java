@@ -14,7 +14,6 @@ import io.cutcheck.cluster.catalog.suite.SuiteRow;
  * @param report has the verdicts that are final so far. Null if there are none, or if every copy
  *     was lost
  * @param cancellation whether it was last stopped, or asked for by anybody
- * @param wishes null if 3.0 wrote the row; see {@link Wishes#of}
  */
 public record CheckRow(
     CheckId id,
@@ -89,7 +88,7 @@ public record CheckRow(
     return new CheckRow(id, question, claim, report, findings, changed, wishes);
   }
 
-  CheckRow with(Wishes changed) {
+  public CheckRow with(Wishes changed) {
     return new CheckRow(id, question, claim, report, findings, cancellation, changed);
   }
 }

@@ -70,7 +70,7 @@ public final class CheckTable {
     CheckRow old = get(tx, id).orElse(null);
     CheckRow check =
         changed.hasJob() && (changed.claim().since() == 0 || isNewlyCancelled(old, changed))
-            ? changed.with(changed.claim().queued(lineOf(changed), tx.position()))
+            ? changed.with(changed.claim().queued(changed.wishes().firstAsker(), tx.position()))
             : changed;
     CHECKS.put(tx, check, id.runId(), id.name());
     moveJob(tx, id, old == null ? null : old.claim(), check.claim());
@@ -96,7 +96,7 @@ public final class CheckTable {
     if (old.isFinal() && old.id().isAdHoc()) {
       return old;
     }
-    Wishes wishes = Wishes.of(tx, run, old);
+    Wishes wishes = old.wishes();
     boolean changes = !old.isFinal() && !wishes.wants(asker);
     long block = call.set(tx, wishes.cancelledAt(asker), changes, "the check " + old.id());
     Results open = old.results().reopened();
@@ -114,7 +114,7 @@ public final class CheckTable {
     if (old.isFinal()) {
       return;
     }
-    Wishes wishes = Wishes.of(tx, run, old);
+    Wishes wishes = old.wishes();
     long block = call.set(tx, wishes.askedAt(asker), true, "the check " + old.id());
     CheckRow check = old.with(wishes.cancelledBy(asker, block));
     put(tx, run, check.wishes().anyWants() ? check : check.cancelled(new Setting<>(true, block)));
@@ -126,7 +126,7 @@ public final class CheckTable {
    */
   public static void forget(Transaction tx, RunRow run, String batch) {
     for (CheckRow old : of(tx, run.id()).filter(it -> it.id().isSuite()).toList()) {
-      if (old.wishes() != null && old.wishes().has(batch)) {
+      if (old.wishes().has(batch)) {
         CheckRow check = old.with(old.wishes().without(batch));
         if (!old.isFinal() && old.wishes().holdsUpCancellation(batch)) {
           put(tx, run, check.cancelled(new Setting<>(true, tx.position())));
@@ -156,12 +156,7 @@ public final class CheckTable {
         && check.results().any(Results.CANCELLED);
   }
 
-  /** The batch that has asked first, or the line that all other jobs share. */
-  static String lineOf(CheckRow check) {
-    return check.wishes() == null ? Wishes.THE_RUN : check.wishes().firstAsker();
-  }
-
-  static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {
+  public static void moveJob(Transaction tx, CheckId id, JobClaim old, JobClaim claim) {
     if (Objects.equals(old, claim)) {
       return;
     }

@@ -36,7 +36,7 @@ public record JobClaim(
     return withAttempts(Math.min(attempts, 1), failure);
   }
 
-  JobClaim queued(String inLine, long block) {
+  public JobClaim queued(String inLine, long block) {
     return new JobClaim(origin, inLine, attempts, failure, lostSeconds, block);
   }
 
@@ -46,7 +46,7 @@ public record JobClaim(
   }
 
   /** A kill leaves no failure, and so tells nothing. */
-  boolean lackedMemory() {
+  public boolean lackedMemory() {
     return failure != null && failure.toLowerCase(Locale.ROOT).contains("memory");
   }
 

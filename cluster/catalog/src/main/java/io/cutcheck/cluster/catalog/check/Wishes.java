@@ -1,15 +1,7 @@
 package io.cutcheck.cluster.catalog.check;
 
-import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.KeptRuns;
-import io.cutcheck.cluster.catalog.batch.MemberRow;
-import io.cutcheck.cluster.catalog.batch.MemberTable;
-import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
-import io.cutcheck.cluster.catalog.run.RunRow;
 import java.util.Comparator;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -24,57 +16,6 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
   public static final String THE_RUN = "";
 
   static final Wishes NONE = new Wishes(new TreeMap<>());
-
-  /**
-   * The check's own. Versions before 3.1 stored none, so there the run counts as an asker beside
-   * the batches, unless a batch's upload was the job's only request.
-   */
-  public static Wishes of(Rows rows, RunRow run, CheckRow check) {
-    if (check.wishes() != null) {
-      return check.wishes();
-    }
-    Setting<Boolean> last = check.cancellation();
-    var wish = new Setting<>(!last.value(), last.at());
-    List<String> batches =
-        run.batches().stream()
-            .filter(batch -> wish.value() && follows(rows, batch, check.id()))
-            .toList();
-    List<String> onlyAsker =
-        batches.stream()
-            .filter(batch -> lastUpload(rows, batch, run.name()) == last.at())
-            .filter(_ -> wasFirstRequest(run, check, last.at()))
-            .toList();
-    var all = new TreeMap<String, Setting<Boolean>>();
-    (onlyAsker.isEmpty() ? batches : onlyAsker).forEach(batch -> all.put(batch, wish));
-    if (onlyAsker.isEmpty()) {
-      all.put(THE_RUN, wish);
-    }
-    return new Wishes(all);
-  }
-
-  /** Whether that block made the job, or the run. A pin is as old as its run until it is set. */
-  private static boolean wasFirstRequest(RunRow run, CheckRow check, long block) {
-    boolean isImported = block == 0;
-    return !isImported
-        && (check.hasJob() && check.claim().since() == block || run.pin().at() == block);
-  }
-
-  private static long lastUpload(Rows rows, String batch, String run) {
-    return KeptRuns.KEPT
-        .get(rows, batch, run)
-        .or(
-            () ->
-                BatchTable.BATCHES
-                    .get(rows, batch)
-                    .flatMap(it -> MemberTable.MEMBERS.get(rows, it.id(), run)))
-        .map(MemberRow::setAt)
-        .orElse(0L);
-  }
-
-  /** Whether the batch has asked for the check, or may have before it was deleted. */
-  public static boolean follows(Rows rows, String batch, CheckId check) {
-    return KeptRuns.KEPT.has(rows, batch, check.run()) || ResultTable.hasAsked(rows, batch, check);
-  }
 
   boolean has(String asker) {
     return byAsker.containsKey(asker);
@@ -102,7 +43,7 @@ public record Wishes(SortedMap<String, Setting<Boolean>> byAsker) {
   }
 
   /** Of those that want it now, or else the run. */
-  String firstAsker() {
+  public String firstAsker() {
     return byAsker.keySet().stream()
         .filter(this::wants)
         .min(Comparator.comparingLong(asker -> saidAt(asker, true)))

@@ -17,7 +17,6 @@ import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
-import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -74,7 +73,7 @@ final class OrderStep {
 
   /** A run that the caller may not change only ever leaves the batch. */
   private void take(MemberRow member, RunRow run) {
-    boolean isOwn = run != null && order.call().mayChange(tx, run.name());
+    boolean isOwn = run != null && order.call().mayChange(run.name());
     if (order.removes()) {
       remove(member, run, isOwn && run.batches().size() == 1);
     } else if (isOwn && order.kind() == OrderRow.Kind.CHECK) {
@@ -110,8 +109,7 @@ final class OrderStep {
     CheckRow check = CheckRow.of(tx, run, SuiteTable.resolve(tx, order.suite()).orElseThrow());
     if (call.isBefore(Absences.at(tx, RunTable.RUNS.key(run.name())))) {
       passOver(member);
-    } else if (!check.isFinal()
-        && call.isBefore(Wishes.of(tx, run, check).cancelledAt(order.batch()))) {
+    } else if (!check.isFinal() && call.isBefore(check.wishes().cancelledAt(order.batch()))) {
       tally = tally.plus(0, 0, 1);
     } else {
       Supplier<JobClaim> claim = () -> JobClaim.of(JobOrigin.BACKGROUND);
@@ -127,11 +125,10 @@ final class OrderStep {
     List<CheckRow> checks =
         CheckTable.ofSuite(tx, run.id(), SuiteVersion.bareName(order.suite()))
             .filter(check -> isNamed(check.id().name()))
-            .filter(check -> Wishes.follows(tx, order.batch(), check.id()))
+            .filter(check -> ResultTable.follows(tx, order.batch(), check.id()))
             .toList();
     for (CheckRow check : checks) {
-      if (!check.isFinal()
-          && order.call().isBefore(Wishes.of(tx, run, check).askedAt(order.batch()))) {
+      if (!check.isFinal() && order.call().isBefore(check.wishes().askedAt(order.batch()))) {
         passOver(member);
       } else {
         CheckTable.cancel(tx, order.call(), order.batch(), run, check);

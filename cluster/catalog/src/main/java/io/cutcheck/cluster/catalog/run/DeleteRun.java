@@ -28,7 +28,7 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
     // The call names no batch, so it speaks only for one that has the run to itself.
     List<String> deprived =
         batches.stream()
-            .filter(batch -> batches.size() > 1 || !call.mayChange(tx, batch))
+            .filter(batch -> batches.size() > 1 || !call.mayChange(batch))
             .filter(batch -> MemberTable.wouldGoUnnoticed(tx, batch, run))
             .toList();
     if (old == null) {

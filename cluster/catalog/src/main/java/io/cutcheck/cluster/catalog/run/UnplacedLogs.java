@@ -1,11 +1,8 @@
 package io.cutcheck.cluster.catalog.run;
 
-import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Query;
-import io.cutcheck.cluster.catalog.Row;
-import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
@@ -17,28 +14,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The runs that were lost before 3.1, when nothing noted where their logs had been. Only the hash
- * and length of those are left.
+ * The lost runs of which nothing tells where their logs lay. Only the hash and length of those are
+ * left.
  */
 public final class UnplacedLogs {
   private static final int PAGE = 2000;
 
   private record Entry(String run, long runId, Blob logs) {}
 
-  /** Whether 3.1 has listed them already. */
-  private record Progress(boolean done) {}
-
   /** By the logs' length and hash, and the run's id. */
   private static final Table<Entry> ENTRIES = new Table<>("lost-unplaced", Entry.class);
-
-  private static final Table<Progress> PROGRESS = new Table<>("lost-survey", Progress.class);
-
-  /** Lists them. */
-  public static final RowConversion CONVERSION =
-      new RowConversion(
-          "run",
-          rows -> PROGRESS.get(rows).filter(Progress::done).isEmpty(),
-          UnplacedLogs::convert);
 
   /** A page of those that are small enough for a pack, after one or else from the first. */
   public record Packable(Blob after) implements Query<List<Blob>> {
@@ -65,8 +50,8 @@ public final class UnplacedLogs {
 
   private UnplacedLogs() {}
 
-  private static void convert(Transaction tx, Row row) {
-    RunRow run = CatalogCodec.read(row.value(), RunRow.class);
+  /** Lists the run, if it is such a one. */
+  public static void note(Transaction tx, RunRow run) {
     if (run.isLost() && !LostLogs.isPlaced(tx, run)) {
       ENTRIES.put(tx, new Entry(run.name(), run.id(), run.facts().tar()), keyOf(run));
     }

@@ -212,7 +212,7 @@ public record Upload(StoredFile file, List<RunUpload> runs)
     Supplier<JobClaim> claim = () -> JobClaim.of(isNew ? JobOrigin.UPLOAD : JobOrigin.BACKGROUND);
     CheckRow check = CheckRow.of(tx, run, suite);
     String asker = Objects.requireNonNullElse(upload.batch(), Wishes.THE_RUN);
-    if (!upload.call().isBefore(Wishes.of(tx, run, check).cancelledAt(asker))) {
+    if (!upload.call().isBefore(check.wishes().cancelledAt(asker))) {
       check = CheckTable.ask(tx, upload.call(), asker, run, check, claim);
     } else if (!CheckTable.CHECKS.has(tx, run.id(), suite.version())) {
       check = CheckTable.put(tx, run, check.cancelled(check.cancellation()));

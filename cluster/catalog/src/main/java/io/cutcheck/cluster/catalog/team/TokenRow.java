@@ -16,13 +16,6 @@ import java.util.List;
 public record TokenRow(String name, String sha256, String role, Prefixes prefixes) {
   static final NamedRows<TokenRow> ROWS = new NamedRows<>("token", TokenRow.class, 1000);
 
-  /** Those of a call's actor. A token file has every name, and a revoked token none. */
-  public static Prefixes prefixesOf(Rows rows, String actor) {
-    Prefixes otherwise =
-        actor.matches("|(read|write|admin|peer)\\.token") ? Prefixes.ANY : new Prefixes(List.of());
-    return ROWS.get(rows, actor).map(TokenRow::prefixes).orElse(otherwise);
-  }
-
   /** Every one, by name. */
   public record All() implements Query<List<TokenRow>> {
     @Override

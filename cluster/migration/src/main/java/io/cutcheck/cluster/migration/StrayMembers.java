@@ -1,4 +1,4 @@
-package io.cutcheck.cluster.catalog.batch;
+package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Counter;
@@ -6,6 +6,10 @@ import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.KeptRuns;
+import io.cutcheck.cluster.catalog.batch.MemberRow;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -16,12 +20,12 @@ import java.util.function.Supplier;
  * 3.0 could remove a batch around a run that had joined during its deletion. Such a run still
  * listed the batch, and could never be removed.
  */
-public final class StrayMembers {
+final class StrayMembers {
   /** How far 3.1 had come with the same work. */
   private static final Counter PROGRESS = new Counter("stray-members");
 
   /** Frees those runs. */
-  public static final RowConversion CONVERSION =
+  static final RowConversion CONVERSION =
       new RowConversion(
           "member", rows -> PROGRESS.get(rows) != Long.MAX_VALUE, StrayMembers::convert);
 

@@ -1,12 +1,18 @@
-package io.cutcheck.cluster.catalog;
+package io.cutcheck.cluster.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.catalog.CatalogCodec;
+import io.cutcheck.cluster.catalog.Client;
+import io.cutcheck.cluster.catalog.Key;
+import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.Row;
+import io.cutcheck.cluster.catalog.RowConversion;
+import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.check.OwnedJobs;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,8 +30,9 @@ class OwnedJobsTest {
         tx -> {
           CheckTable.JOB_COUNTS.scan(tx).toList().forEach(count -> tx.write(count.key(), null));
           before.forEach(check -> giveToOwner(tx, check));
-          tx.put(Key.EMPTY.with("job-count", "n1", 1), 2);
-          tx.put(Key.EMPTY.with("job-orphans", "n1"), Key.EMPTY.with("job", "n1"));
+          tx.write(Key.EMPTY.with("job-count", "n1", 1), CatalogCodec.write(2));
+          tx.write(
+              Key.EMPTY.with("job-orphans", "n1"), CatalogCodec.write(Key.EMPTY.with("job", "n1")));
           return null;
         });
 

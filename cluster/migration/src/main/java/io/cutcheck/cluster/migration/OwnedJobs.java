@@ -1,15 +1,19 @@
-package io.cutcheck.cluster.catalog.check;
+package io.cutcheck.cluster.migration;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.Row;
 import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.check.JobClaim;
 import java.util.List;
 
 /** Before 4.0 each job lay in the queue of an owner. */
-public final class OwnedJobs {
-  /** Moves them to the one queue, and drops what only owners needed. It must come first. */
-  public static final List<RowConversion> CONVERSIONS =
+final class OwnedJobs {
+  /** Moves them to the one queue, and drops what only owners needed. */
+  static final List<RowConversion> CONVERSIONS =
       List.of(
           new RowConversion("job", _ -> true, OwnedJobs::convert),
           new RowConversion("job-count", _ -> true, (tx, row) -> tx.write(row.key(), null)),
@@ -25,7 +29,7 @@ public final class OwnedJobs {
       JobClaim old = check.claim();
       JobClaim claim =
           (old.lackedMemory() ? old.withAttempts(0, null) : old)
-              .queued(CheckTable.lineOf(check), old.since());
+              .queued(check.wishes().firstAsker(), old.since());
       CheckTable.CHECKS.put(tx, check.with(claim), id.runId(), id.name());
       CheckTable.moveJob(tx, id, null, claim);
     }
