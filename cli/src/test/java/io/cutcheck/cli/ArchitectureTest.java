@@ -108,7 +108,7 @@ class ArchitectureTest {
   void neighbouringPackagesFormNoCycle() {
     slices().matching("io.cutcheck.(*).(*)..").should().beFreeOfCycles().check(PRODUCT);
     slices().matching("io.cutcheck.detect.search.(*)..").should().beFreeOfCycles().check(PRODUCT);
-    for (String module : List.of("gate", "keeper", "store")) {
+    for (String module : List.of("catalog", "gate", "keeper", "store")) {
       slices().matching("..cluster." + module + ".(*)..").should().beFreeOfCycles().check(PRODUCT);
     }
   }

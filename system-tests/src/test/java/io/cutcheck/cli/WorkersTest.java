@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.Envelope;
 import io.cutcheck.cluster.catalog.Request;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.queue.Capacity;

@@ -2,10 +2,11 @@ package io.cutcheck.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
+import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
 import io.cutcheck.cluster.catalog.team.HookRow;
 import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.catalog.team.RestoredAccess;
@@ -36,7 +37,7 @@ class DoubtTest {
 
   private boolean isInDoubt(String batch) {
     return catalog.commit(
-        tx -> Doubt.covers(tx, BatchTable.open(tx, Call.at(tx.position() - 1), batch, "")));
+        tx -> Doubt.covers(tx, BatchLifecycle.open(tx, Call.at(tx.position() - 1), batch, "")));
   }
 
   @Test
@@ -74,7 +75,7 @@ class DoubtTest {
         });
     assertThat(isInDoubt("earlier")).isTrue();
     assertThat(isInDoubt("later")).isFalse();
-    write(tx -> assertThat(Doubt.isOpen(tx)).isFalse());
+    write(tx -> assertThat(RebuildDoubt.isOpen(tx)).isFalse());
     accept("e");
     assertThat(isInDoubt("earlier")).isFalse();
   }

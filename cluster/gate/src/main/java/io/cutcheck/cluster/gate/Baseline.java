@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.gate;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
-import io.cutcheck.cluster.catalog.batch.DeclareBatch;
+import io.cutcheck.cluster.catalog.lifecycle.DeclareBatch;
 
 /** What may make a batch's failures old. Each is null if it is not given. */
 public record Baseline(String line, String base, String since) {

@@ -2,18 +2,18 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.batch.Failure;
-import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Findings;
-import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.job.Publish;
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
+import io.cutcheck.cluster.catalog.lifecycle.StopBatch;
+import io.cutcheck.cluster.catalog.lifecycle.Upload;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
-import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunUpload;
-import io.cutcheck.cluster.catalog.run.Upload;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Sha256;

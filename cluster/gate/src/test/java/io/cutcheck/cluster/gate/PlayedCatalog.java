@@ -3,13 +3,14 @@ package io.cutcheck.cluster.gate;
 import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
+import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.run.Tags;
@@ -159,7 +160,7 @@ final class PlayedCatalog {
     Call call = now();
     catalog.commit(
         tx -> {
-          BatchTable.open(tx, call, batch, time().toString());
+          BatchLifecycle.open(tx, call, batch, time().toString());
           BatchTable.bind(tx, batch, SuiteTable.resolve(tx, version).orElseThrow(), false);
           for (int made = 0; made < count; made++) {
             String run = "r" + runs++;

@@ -2,11 +2,11 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.check.AmendClaim;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
-import io.cutcheck.cluster.catalog.run.Validate;
-import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.catalog.job.AmendClaim;
+import io.cutcheck.cluster.catalog.job.Validate;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.check.Certification;
-import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.gate.batch.FailureRows;

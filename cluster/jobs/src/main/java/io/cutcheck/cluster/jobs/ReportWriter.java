@@ -2,11 +2,11 @@ package io.cutcheck.cluster.jobs;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.Findings;
-import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.job.Publish;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.GroupCommit;

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.queue;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.HeldJob;

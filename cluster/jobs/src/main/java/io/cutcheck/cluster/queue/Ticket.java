@@ -2,9 +2,9 @@ package io.cutcheck.cluster.queue;
 
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import java.util.Comparator;

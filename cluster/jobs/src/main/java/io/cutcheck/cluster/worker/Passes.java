@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.worker;
 
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.check.JobRequest;
 import io.cutcheck.cluster.catalog.file.FileSlice;
+import io.cutcheck.cluster.catalog.job.JobRequest;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobRecord;

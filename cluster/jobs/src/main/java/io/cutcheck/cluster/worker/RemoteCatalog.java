@@ -8,7 +8,7 @@ import io.cutcheck.cluster.catalog.Envelope;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Request;
-import io.cutcheck.cluster.catalog.check.JobRequest;
+import io.cutcheck.cluster.catalog.job.JobRequest;
 import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;

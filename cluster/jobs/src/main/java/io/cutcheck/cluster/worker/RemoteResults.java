@@ -3,7 +3,7 @@ package io.cutcheck.cluster.worker;
 import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.jobs.CheckpointShelf;
 import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.jobs.JobResults;

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.worker;
 
-import io.cutcheck.cluster.catalog.run.Validation;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.queue.Grant;
 import java.net.URI;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.cutcheck.cluster.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.MemoryCatalog;
-import io.cutcheck.cluster.catalog.cluster.Join;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.node.Join;
+import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.Unvalidated;
-import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.trace.EventDigest;
 import io.cutcheck.trace.Limits;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.check.AskCheck;
-import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
+import io.cutcheck.cluster.catalog.queue.CancelCheck;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.cluster.simulation.SimulatedCluster;

@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
-import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.jobs.HeldJob;
 import io.cutcheck.cluster.queue.SimulatedFarm.Done;

@@ -3,10 +3,10 @@ package io.cutcheck.cluster.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.catalog.check.CheckId;
-import io.cutcheck.cluster.catalog.check.Checkpoints;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
+import io.cutcheck.cluster.catalog.queue.AskQuery;
+import io.cutcheck.cluster.catalog.queue.Checkpoints;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.CheckpointStore;

@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.Tags;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
@@ -108,7 +109,7 @@ final class BatchImport {
       return;
     }
     if (old.deletion() != null && row.counts().rejected() + row.counts().expired() == 0) {
-      BatchTable.remove(tx, row);
+      BatchLifecycle.remove(tx, row);
       return;
     }
     var asked = new HashSet<>(ResultTable.versions(tx, id));

@@ -11,8 +11,8 @@ import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.check.CheckRequesters;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -34,7 +34,7 @@ final class MissingRequesters {
   }
 
   /** The run counts beside the batches, unless a batch's upload was the job's only request. */
-  static Wishes of(Rows rows, RunRow run, CheckRow check) {
+  static CheckRequesters of(Rows rows, RunRow run, CheckRow check) {
     Setting<Boolean> last = check.cancellation();
     var wish = new Setting<>(!last.value(), last.at());
     List<String> batches =
@@ -49,9 +49,9 @@ final class MissingRequesters {
     var all = new TreeMap<String, Setting<Boolean>>();
     (onlyAsker.isEmpty() ? batches : onlyAsker).forEach(batch -> all.put(batch, wish));
     if (onlyAsker.isEmpty()) {
-      all.put(Wishes.THE_RUN, wish);
+      all.put(CheckRequesters.THE_RUN, wish);
     }
-    return new Wishes(all);
+    return new CheckRequesters(all);
   }
 
   /** Whether that block made the job, or the run. A pin is as old as its run until it is set. */

@@ -6,8 +6,8 @@ import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import java.util.List;
 
 /** Before 4.0 each job lay in the queue of an owner. */

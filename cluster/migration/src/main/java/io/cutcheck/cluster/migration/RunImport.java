@@ -3,17 +3,17 @@ package io.cutcheck.cluster.migration;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.check.CheckRequesters;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
 import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Results;
-import io.cutcheck.cluster.catalog.check.Wishes;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -103,7 +103,7 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
       return check;
     }
     JobOrigin origin = old.claim() == null ? JobOrigin.BACKGROUND : old.claim().lane();
-    return check.with(new JobClaim(origin, Wishes.THE_RUN, 0, null, 0, FIRST_BLOCK));
+    return check.with(new JobClaim(origin, CheckRequesters.THE_RUN, 0, null, 0, FIRST_BLOCK));
   }
 
   /** 1.0 said so only in the report, so none counts as confirmed until that has been read. */

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.batch.KeptRuns;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
+import io.cutcheck.cluster.catalog.lifecycle.RunRemoval;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -54,7 +55,7 @@ final class StrayMembers {
     Supplier<Optional<RunRow>> run = () -> RunTable.find(tx, stray.run(), stray.runId());
     for (String batch : run.get().map(RunRow::batches).orElse(List.of())) {
       if (!lists(tx, batch, stray.run())) {
-        RunTable.leave(tx, run.get().orElseThrow(), batch);
+        RunRemoval.leave(tx, run.get().orElseThrow(), batch);
       }
     }
   }

@@ -12,7 +12,7 @@ import io.cutcheck.cluster.catalog.RowConversion;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -8,13 +8,14 @@ import io.cutcheck.cluster.catalog.Client;
 import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.check.AskCheck;
-import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
 import io.cutcheck.cluster.catalog.order.OrderRow;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
-import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
+import io.cutcheck.cluster.catalog.queue.CancelCheck;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.catalog.team.TokenRow;
 import io.cutcheck.cluster.common.Prefixes;
@@ -120,7 +121,7 @@ class RowConversionsTest {
     for (String batch : List.of("gone", "again")) {
       old.catalog.commit(
           tx -> {
-            BatchTable.remove(tx, BatchTable.BATCHES.get(tx, batch).orElseThrow());
+            BatchLifecycle.remove(tx, BatchTable.BATCHES.get(tx, batch).orElseThrow());
             return null;
           });
     }

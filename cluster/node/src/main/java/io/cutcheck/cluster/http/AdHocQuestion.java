@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import io.cutcheck.check.CheckOptions;
-import io.cutcheck.cluster.catalog.check.AskQuery;
+import io.cutcheck.cluster.catalog.queue.AskQuery;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Modality;

@@ -1,13 +1,13 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.check.AskCheck;
-import io.cutcheck.cluster.catalog.check.AskQuery;
-import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
 import io.cutcheck.cluster.catalog.lookup.CheckTarget;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
+import io.cutcheck.cluster.catalog.queue.AskQuery;
+import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.reports.ReportReader;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.query.Json;

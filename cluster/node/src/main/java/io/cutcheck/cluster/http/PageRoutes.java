@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.http;
 
-import io.cutcheck.cluster.catalog.check.AskQuery;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.lookup.CheckByName;
+import io.cutcheck.cluster.catalog.queue.AskQuery;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.services.NodeServices;
 import io.cutcheck.query.QueryError;
@@ -11,6 +11,7 @@ import io.cutcheck.query.Question;
 import io.cutcheck.query.SelectRequest;
 import io.cutcheck.query.Suite;
 import io.cutcheck.query.SuiteError;
+import io.cutcheck.query.SuiteReader;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.view.PageAssets;
 import io.cutcheck.view.diagram.DiagramRequest;

@@ -2,9 +2,9 @@ package io.cutcheck.cluster.upload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.batch.Reject;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.lifecycle.Reject;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.Unavailable;

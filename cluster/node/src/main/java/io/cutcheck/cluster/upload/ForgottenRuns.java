@@ -3,12 +3,12 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
-import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.run.OversizedLogs;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -98,7 +98,7 @@ public final class ForgottenRuns {
 
   /** Each node reads its own disk, and the coordinators a bucket. */
   public void start(Peers peers) {
-    catalog.watch(Doubt.key(), changed::release);
+    catalog.watch(RebuildDoubt.key(), changed::release);
     var limitsChanged = new Semaphore(0);
     catalog.watch(NodeLimits.TABLE.key(), limitsChanged::release);
     tasks.repeat(
@@ -116,7 +116,7 @@ public final class ForgottenRuns {
         PAUSE,
         () -> {
           changed.drainPermits();
-          wanted = Math.max(wanted, catalog.readRecent(new Doubt.OpenSince()));
+          wanted = Math.max(wanted, catalog.readRecent(new RebuildDoubt.OpenSince()));
           if (wanted > done && (!store.isShared() || awaited || peers.isCoordinator())) {
             takeAll(wanted);
           } else if (wanted > done) {
@@ -132,7 +132,7 @@ public final class ForgottenRuns {
 
   /** Gives this node's share a while to be back. What is left goes on in the background. */
   public void await() throws IOException, InterruptedException {
-    long rebuild = catalog.read(new Doubt.OpenSince());
+    long rebuild = catalog.read(new RebuildDoubt.OpenSince());
     awaited = true;
     changed.release();
     Clock clock = tasks.clock();

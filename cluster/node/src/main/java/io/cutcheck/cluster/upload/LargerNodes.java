@@ -3,7 +3,7 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.RunValidator;

@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.upload;
 
+import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.store.scratch.HashedFile;

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.upload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.job.Validation;
+import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.run.UploadOutcome;
-import io.cutcheck.cluster.catalog.run.Validation;
 import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;

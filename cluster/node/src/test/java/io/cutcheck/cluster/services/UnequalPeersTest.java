@@ -3,7 +3,7 @@ package io.cutcheck.cluster.services;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.catalog.node.StartDrain;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import io.cutcheck.cluster.simulation.SimulatedCluster;

@@ -5,13 +5,13 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.check.CheckTable.Job;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
+import io.cutcheck.cluster.catalog.queue.CheckTable.Job;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
@@ -68,7 +68,8 @@ public record RowFixtures(MemoryCatalog catalog) {
     return catalog.commit(
         tx -> {
           RunRow stored = RunTable.RUNS.get(tx, run).orElseThrow();
-          CheckRow check = CheckRow.of(tx, stored, SuiteTable.resolve(tx, suite).orElseThrow());
+          CheckRow check =
+              CheckTable.getOrUnasked(tx, stored, SuiteTable.resolve(tx, suite).orElseThrow());
           return CheckTable.put(tx, stored, check.with(claim)).id();
         });
   }

@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.simulation;
 
 import io.cutcheck.cluster.catalog.MemoryCatalog;
-import io.cutcheck.cluster.catalog.cluster.Join;
-import io.cutcheck.cluster.catalog.cluster.Leave;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.node.Join;
+import io.cutcheck.cluster.catalog.node.Leave;
+import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
+import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.order.OrderRow;
-import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.cutcheck.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.batch.DeclareBatch;
-import io.cutcheck.cluster.catalog.batch.StopBatch;
 import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.RecordGate;
+import io.cutcheck.cluster.catalog.lifecycle.DeclareBatch;
+import io.cutcheck.cluster.catalog.lifecycle.StopBatch;
 import io.cutcheck.cluster.catalog.team.Announce;
 import io.cutcheck.cluster.catalog.team.BatchEnds;
 import io.cutcheck.cluster.catalog.team.HookEvent;

@@ -3,10 +3,10 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.batch.Doubt;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.Upload;
+import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.run.RunTable;
-import io.cutcheck.cluster.catalog.run.Upload;
-import io.cutcheck.cluster.catalog.run.UploadOutcome;
 import org.junit.jupiter.api.Test;
 
 class DeletionInDoubtTest {

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
-import io.cutcheck.cluster.catalog.check.AskCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.cluster.Tick;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
+import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.Orders;
-import io.cutcheck.cluster.catalog.run.Pin;
-import io.cutcheck.cluster.catalog.run.UploadOutcome;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.cluster.Tick;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
 import io.cutcheck.cluster.catalog.order.OrderRow;
-import io.cutcheck.cluster.catalog.run.DeleteRun;
-import io.cutcheck.cluster.catalog.run.Pin;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.Random;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutcheck.cluster.catalog.batch.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.batch.Totals;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
+import io.cutcheck.cluster.catalog.repair.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.time.Duration;
 import java.util.List;

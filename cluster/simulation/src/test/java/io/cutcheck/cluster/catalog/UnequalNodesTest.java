@@ -2,14 +2,14 @@ package io.cutcheck.cluster.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.check.AmendClaim;
-import io.cutcheck.cluster.catalog.check.AskCheck;
-import io.cutcheck.cluster.catalog.check.CancelCheck;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
-import io.cutcheck.cluster.catalog.cluster.Join;
-import io.cutcheck.cluster.catalog.cluster.NodeLimits;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.job.AmendClaim;
+import io.cutcheck.cluster.catalog.node.Join;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
+import io.cutcheck.cluster.catalog.node.NodeRow;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
+import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import java.net.URI;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

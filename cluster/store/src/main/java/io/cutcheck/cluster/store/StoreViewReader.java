@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.store;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.cluster.Terms;
+import io.cutcheck.cluster.catalog.node.DrainList;
 import io.cutcheck.cluster.peer.Peers;
 import java.io.IOException;
 import java.util.List;

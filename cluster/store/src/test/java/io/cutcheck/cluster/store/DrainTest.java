@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.CancelDrain;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
-import io.cutcheck.cluster.catalog.cluster.Join;
-import io.cutcheck.cluster.catalog.cluster.Leave;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
-import io.cutcheck.cluster.catalog.cluster.StartDrain;
+import io.cutcheck.cluster.catalog.node.CancelDrain;
+import io.cutcheck.cluster.catalog.node.DrainList;
+import io.cutcheck.cluster.catalog.node.Join;
+import io.cutcheck.cluster.catalog.node.Leave;
+import io.cutcheck.cluster.catalog.node.NodeRow;
+import io.cutcheck.cluster.catalog.node.StartDrain;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;

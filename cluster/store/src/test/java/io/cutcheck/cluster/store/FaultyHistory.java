@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.MemoryCatalog;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.CancelDrain;
-import io.cutcheck.cluster.catalog.cluster.StartDrain;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.node.CancelDrain;
+import io.cutcheck.cluster.catalog.node.StartDrain;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.Recount;
 import io.cutcheck.cluster.simulation.SimulatedCluster;

@@ -3,9 +3,9 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.Command;
-import io.cutcheck.cluster.catalog.check.Publish;
 import io.cutcheck.cluster.catalog.file.MoveCopy;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.store.InterceptedCatalog.Interceptor;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.catalog.file.FileRow;
-import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.catalog.repair.LoseFile;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.CancelDrain;
-import io.cutcheck.cluster.catalog.cluster.Leave;
+import io.cutcheck.cluster.catalog.node.CancelDrain;
+import io.cutcheck.cluster.catalog.node.Leave;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;

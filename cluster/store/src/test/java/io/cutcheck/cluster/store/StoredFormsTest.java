@@ -9,7 +9,7 @@ import com.google.common.jimfs.Jimfs;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
-import io.cutcheck.cluster.catalog.run.Upload;
+import io.cutcheck.cluster.catalog.lifecycle.Upload;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.DurableFiles;

@@ -85,12 +85,12 @@ public record BatchRow(
         name, id, created, setAt, clock, changed, declared, counts, started, deletes, deleted);
   }
 
-  BatchRow afterDeletion() {
+  public BatchRow afterDeletion() {
     return new BatchRow(
         name, id, created, setAt, clock, changed, Declaration.NONE, counts, 0, false, true);
   }
 
-  BatchRow plus(int stored, int expired, int rejected, int kept) {
+  public BatchRow plus(int stored, int expired, int rejected, int kept) {
     var sum =
         new Counts(
             counts.stored + stored,
@@ -101,7 +101,7 @@ public record BatchRow(
         name, id, created, setAt, clock, changed, declared, sum, order, deleting, deleted);
   }
 
-  BatchRow sent(long block, long now) {
+  public BatchRow sent(long block, long now) {
     return new BatchRow(
         name, id, created, block, now, changed, declared, counts, order, deleting, deleted);
   }

@@ -7,14 +7,9 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
-import io.cutcheck.cluster.catalog.gate.GateTable;
-import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
-import io.cutcheck.cluster.catalog.team.Announce;
-import io.cutcheck.cluster.catalog.team.BatchEnds;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -51,24 +46,6 @@ public final class BatchTable {
   private static final Table<String> UNANSWERED = new Table<>("unanswered", String.class);
 
   private BatchTable() {}
-
-  /** The batch to which a client sends something. It is made if need be. */
-  public static BatchRow open(Transaction tx, Call call, String name, String time) {
-    long block = call.set(tx, Absences.at(tx, BATCHES.key(name)), true, "the batch " + name);
-    BatchRow batch = BATCHES.get(tx, name).map(BatchRow::readable).orElse(null);
-    if (batch == null || batch.deleted()) {
-      int kept = batch == null ? 0 : batch.counts().kept();
-      if (batch != null) {
-        batch.requireNoOrder();
-        erase(tx, batch);
-      }
-      batch = BatchRow.empty(name, ClusterState.newId(tx), time, 0).plus(0, 0, 0, kept);
-    }
-    if (batch.declared().runs().value() != null) {
-      BatchEnds.await(tx, batch, false); // A hook may have been added since it declared that.
-    }
-    return put(tx, batch.sent(block, ClusterState.clock(tx)));
-  }
 
   /**
    * For a call that adds something to a batch that there is. It must not reach a later batch of the
@@ -115,24 +92,15 @@ public final class BatchTable {
     return batch;
   }
 
-  /** For one that has neither members nor rejections left. */
-  public static void remove(Transaction tx, BatchRow batch) {
-    erase(tx, batch);
-    if (batch.counts().kept() > 0) {
-      put(tx, batch.afterDeletion());
-    }
-  }
-
-  private static void erase(Transaction tx, BatchRow batch) {
+  /** Removes its row and its indexes. */
+  public static void deleteRow(Transaction tx, BatchRow batch) {
     long id = batch.id();
     BY_ID.delete(tx, id);
     BATCHES.delete(tx, batch.name());
     EMPTY.delete(tx, batch.clock(), id);
     BINDINGS.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
     UNANSWERED.scan(tx, id).toList().forEach(entry -> tx.write(entry.key(), null));
-    GateTable.remove(tx, id);
-    NightTable.detach(tx, id);
-    Announce.forget(tx, id);
+
     CostTable.remove(tx, id);
   }
 

@@ -1,15 +1,14 @@
 package io.cutcheck.cluster.catalog.batch;
 
 import io.cutcheck.cluster.catalog.Command;
-import io.cutcheck.cluster.catalog.Key;
-import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt.Extent;
 import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import java.util.List;
 import java.util.Optional;
@@ -22,22 +21,6 @@ import java.util.stream.Stream;
  * expires until all names are accepted.
  */
 public final class Doubt {
-  /**
-   * @param beforeId batches with lesser ids are in doubt. Only 3.0 left later ones out
-   * @param accepted but for those whose names begin with one of these
-   * @param raisedAt the rebuild's position. Zero if 3.0 wrote the row
-   */
-  private record Extent(long beforeId, List<String> accepted, long raisedAt) {
-    long position() {
-      return raisedAt > 0 ? raisedAt : ClusterState.positionOf(beforeId);
-    }
-
-    boolean accepts(String name) {
-      return accepted.stream().anyMatch(name::startsWith);
-    }
-  }
-
-  private static final Table<Extent> EXTENT = new Table<>("doubt", Extent.class);
 
   /** By id, the names of batches from which an older version may have dropped runs. */
   private static final Table<String> IMPORTED = new Table<>("doubt-batch", String.class);
@@ -50,17 +33,17 @@ public final class Doubt {
     public Void apply(Transaction tx) {
       var imported = IMPORTED.scan(tx).filter(batch -> batch.value().startsWith(prefix)).toList();
       imported.forEach(batch -> tx.write(batch.key(), null));
-      Optional<Extent> open = EXTENT.get(tx).filter(doubt -> !doubt.accepts(prefix));
+      Optional<Extent> open = RebuildDoubt.EXTENT.get(tx).filter(doubt -> !doubt.accepts(prefix));
       if (open.orElse(null) instanceof Extent old) {
         call.set(tx, old.position(), true, "the batches in doubt");
         List<String> all =
             Stream.concat(
-                    old.accepted.stream().filter(it -> !it.startsWith(prefix)), Stream.of(prefix))
+                    old.accepted().stream().filter(it -> !it.startsWith(prefix)), Stream.of(prefix))
                 .toList();
         if (all.size() > MOST_PREFIXES) {
           throw Refusal.busy("too many prefixes are accepted; give a shorter one");
         }
-        EXTENT.put(tx, new Extent(old.beforeId, all, old.raisedAt));
+        RebuildDoubt.EXTENT.put(tx, new Extent(old.beforeId(), all, old.raisedAt()));
       }
       if (prefix.isEmpty()) {
         ReceiptAlarm.clear(tx);
@@ -73,20 +56,12 @@ public final class Doubt {
     }
   }
 
-  /** The position of the forced rebuild that has yet to be accepted as a whole, or zero. */
-  public record OpenSince() implements Query<Long> {
-    @Override
-    public Long read(Rows rows) {
-      return EXTENT.get(rows).filter(doubt -> !doubt.accepts("")).map(Extent::raisedAt).orElse(0L);
-    }
-  }
-
   private Doubt() {}
 
   /** Puts the cluster in doubt, and voids whatever was accepted before. */
   public static void raise(Transaction tx) {
     ReceiptAlarm.clear(tx);
-    EXTENT.put(tx, new Extent(Long.MAX_VALUE, List.of(), tx.position()));
+    RebuildDoubt.EXTENT.put(tx, new Extent(Long.MAX_VALUE, List.of(), tx.position()));
     touch(tx);
   }
 
@@ -95,20 +70,10 @@ public final class Doubt {
     IMPORTED.put(tx, batch.name(), batch.id());
   }
 
-  /** Whether the operator has yet to accept the catalog as a whole. */
-  public static boolean isOpen(Rows rows) {
-    return new OpenSince().read(rows) > 0;
-  }
-
-  /** For a watch. */
-  public static Key key() {
-    return EXTENT.key();
-  }
-
   public static boolean covers(Rows rows, BatchRow batch) {
     return IMPORTED.has(rows, batch.id())
-        || EXTENT.get(rows).orElse(null) instanceof Extent doubt
-            && batch.id() < doubt.beforeId
+        || RebuildDoubt.EXTENT.get(rows).orElse(null) instanceof Extent doubt
+            && batch.id() < doubt.beforeId()
             && !doubt.accepts(batch.name());
   }
 

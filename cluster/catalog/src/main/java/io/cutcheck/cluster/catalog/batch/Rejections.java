@@ -50,12 +50,12 @@ public final class Rejections {
   }
 
   /** Those of a run that is called "folder" begin alike. */
-  static boolean isOfPattern(String label) {
+  public static boolean isOfPattern(String label) {
     return label.startsWith(FOLDER) && label.substring(FOLDER.length()).matches("[0-9a-f]+");
   }
 
   /** For a batch that declares its size, and so is short while it lacks those runs. */
-  static void forgetPatterns(Transaction tx, BatchRow batch) {
+  public static void forgetPatterns(Transaction tx, BatchRow batch) {
     REJECTIONS
         .between(tx, REJECTIONS.key(batch.id(), FOLDER), REJECTIONS.key(batch.id(), FOLDER + "g"))
         .map(entry -> entry.value().name())
@@ -64,7 +64,7 @@ public final class Rejections {
         .forEach(label -> remove(tx, batch.name(), label));
   }
 
-  static String again(String run) {
+  public static String again(String run) {
     return run + "+again";
   }
 
@@ -192,11 +192,7 @@ public final class Rejections {
   }
 
   /** No repetition gets past a run's limits, and the batch must not pass without that run. */
-  public static void overLimit(Transaction tx, RunUpload upload, String why) {
-    if (upload.batch() == null) {
-      return;
-    }
-    BatchRow batch = BatchTable.open(tx, upload.call(), upload.batch(), upload.time());
+  public static void overLimit(Transaction tx, BatchRow batch, RunUpload upload, String why) {
     if (!MemberTable.MEMBERS.has(tx, batch.id(), upload.run())) {
       add(
           tx,
@@ -292,7 +288,7 @@ public final class Rejections {
   }
 
   /** The origin may be null. */
-  static void add(
+  public static void add(
       Transaction tx,
       String batch,
       String label,

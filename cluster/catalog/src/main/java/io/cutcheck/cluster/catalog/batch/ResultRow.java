@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.catalog.batch;
 
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.List;
 

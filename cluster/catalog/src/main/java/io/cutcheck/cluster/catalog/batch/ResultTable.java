@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.common.Sha256;
 import java.util.List;
 import java.util.TreeMap;

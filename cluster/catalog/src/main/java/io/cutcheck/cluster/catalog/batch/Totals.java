@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.batch;
 
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +15,14 @@ import java.util.TreeMap;
  * @param statuses for each question, how many have each letter of {@link Results#statuses}
  */
 public record Totals(String version, int runs, int failed, List<Map<Character, Integer>> statuses) {
-  static Totals none(String version) {
+  public static Totals none(String version) {
     return new Totals(version, 0, 0, List.of());
   }
 
   /**
    * @param sign 1 to add a member's letters, and -1 to take them away
    */
-  Totals plus(String letters, List<Failure> failures, int sign) {
+  public Totals plus(String letters, List<Failure> failures, int sign) {
     boolean fails = failures.stream().anyMatch(it -> "failed".equals(it.kind()));
     var sums = new ArrayList<Map<Character, Integer>>();
     for (int at = 0; at < letters.length(); at++) {

@@ -1,10 +1,7 @@
 package io.cutcheck.cluster.catalog.check;
 
-import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.file.FileSlice;
-import io.cutcheck.cluster.catalog.run.RunRow;
-import io.cutcheck.cluster.catalog.suite.SuiteRow;
 
 /**
  * One run against one version of a suite, or one ad-hoc query.
@@ -22,24 +19,7 @@ public record CheckRow(
     FileSlice report,
     Findings findings,
     Setting<Boolean> cancellation,
-    Wishes wishes) {
-  /** The run's check against that version or, if it has none, one that nobody has asked for. */
-  public static CheckRow of(Rows rows, RunRow run, SuiteRow suite) {
-    return CheckTable.CHECKS
-        .get(rows, run.id(), suite.version())
-        .orElseGet(
-            () -> {
-              long cancelled = CancelCheck.cancelledAt(rows, run, suite.version());
-              return new CheckRow(
-                  new CheckId(run.id(), run.name(), suite.version()),
-                  null,
-                  null,
-                  null,
-                  Findings.none(suite.questions()),
-                  new Setting<>(cancelled > 0, cancelled),
-                  cancelled > 0 ? Wishes.NONE.cancelledBy(Wishes.THE_RUN, cancelled) : Wishes.NONE);
-            });
-  }
+    CheckRequesters wishes) {
 
   public Results results() {
     return findings.results();
@@ -84,11 +64,11 @@ public record CheckRow(
     return stopped.needsJob() ? stopped : stopped.with((JobClaim) null);
   }
 
-  CheckRow with(Setting<Boolean> changed) {
+  public CheckRow with(Setting<Boolean> changed) {
     return new CheckRow(id, question, claim, report, findings, changed, wishes);
   }
 
-  public CheckRow with(Wishes changed) {
+  public CheckRow with(CheckRequesters changed) {
     return new CheckRow(id, question, claim, report, findings, cancellation, changed);
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.catalog.check;
 
-import io.cutcheck.cluster.catalog.batch.Failure;
 import java.util.List;
 import java.util.Map;
 

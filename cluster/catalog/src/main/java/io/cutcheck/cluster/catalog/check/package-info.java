@@ -1,2 +1,2 @@
-/** Checks of a run against a suite or an ad-hoc query, and the jobs that finish them. */
+/** Checks of a run against a suite or an ad-hoc query: their rows, with what they have found. */
 package io.cutcheck.cluster.catalog.check;

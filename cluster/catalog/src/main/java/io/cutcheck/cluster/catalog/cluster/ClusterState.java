@@ -3,7 +3,6 @@ package io.cutcheck.cluster.catalog.cluster;
 import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.batch.Doubt;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -33,11 +32,12 @@ public final class ClusterState {
   }
 
   /**
-   * How long runs are kept. Until that is set, and while there is {@link Doubt}, nothing expires.
+   * How long runs are kept. Until that is set, and while there is {@link RebuildDoubt}, nothing
+   * expires.
    */
   public static Optional<Duration> retention(Rows rows) {
     long millis = NUMBERS.get(rows, "retention");
-    return millis == 0 || Doubt.isOpen(rows)
+    return millis == 0 || RebuildDoubt.isOpen(rows)
         ? Optional.empty()
         : Optional.of(Duration.ofMillis(millis));
   }
@@ -68,10 +68,5 @@ public final class ClusterState {
     long id = Math.max(NUMBERS.get(tx, "id") + 1, tx.position() << ID_BITS_A_BLOCK);
     NUMBERS.set(tx, id, "id");
     return id;
-  }
-
-  /** The block in which an id was given out, or one soon after it. */
-  public static long blockOf(long id) {
-    return id >> ID_BITS_A_BLOCK;
   }
 }

@@ -1,2 +1,2 @@
-/** What holds for the whole cluster: its clock, fence and ids, and its nodes. */
+/** What holds for the whole cluster: its clock, fence, ids, history and terms. */
 package io.cutcheck.cluster.catalog.cluster;

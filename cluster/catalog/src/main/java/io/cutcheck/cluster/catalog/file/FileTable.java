@@ -7,7 +7,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
+import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.common.Blob;
 import java.util.List;
 import java.util.Objects;

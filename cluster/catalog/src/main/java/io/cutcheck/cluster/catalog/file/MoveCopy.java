@@ -2,7 +2,7 @@ package io.cutcheck.cluster.catalog.file;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
+import io.cutcheck.cluster.catalog.node.DrainList;
 import java.util.ArrayList;
 import java.util.List;
 

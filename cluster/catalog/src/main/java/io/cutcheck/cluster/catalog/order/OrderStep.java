@@ -13,12 +13,14 @@ import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.check.CheckRow;
-import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.NightTable;
+import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
+import io.cutcheck.cluster.catalog.lifecycle.RunRemoval;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
+import io.cutcheck.cluster.catalog.queue.Checkpoints;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -106,7 +108,8 @@ final class OrderStep {
 
   private void check(MemberRow member, RunRow run) {
     Call call = order.call();
-    CheckRow check = CheckRow.of(tx, run, SuiteTable.resolve(tx, order.suite()).orElseThrow());
+    CheckRow check =
+        CheckTable.getOrUnasked(tx, run, SuiteTable.resolve(tx, order.suite()).orElseThrow());
     if (call.isBefore(Absences.at(tx, RunTable.RUNS.key(run.name())))) {
       passOver(member);
     } else if (!check.isFinal() && call.isBefore(check.wishes().cancelledAt(order.batch()))) {
@@ -155,11 +158,11 @@ final class OrderStep {
       KeptRuns.put(tx, order.batch(), member);
       tally = tally.plusPinned(run.name());
     } else if (goesWithBatch) {
-      RunTable.delete(tx, run);
+      RunRemoval.delete(tx, run);
       tally = tally.plus(1, 0, 0);
     } else {
       MemberTable.remove(tx, order.batch(), run.name());
-      RunTable.leave(tx, run, order.batch());
+      RunRemoval.leave(tx, run, order.batch());
       tally = tally.plus(0, 1, 0);
     }
   }
@@ -178,7 +181,7 @@ final class OrderStep {
       if (order.kind() == OrderRow.Kind.EXPIRE && batch.declared().line() != null) {
         NightTable.expire(tx, batch.id(), batch.declared().line());
       }
-      BatchTable.remove(tx, batch);
+      BatchLifecycle.remove(tx, batch);
     } else {
       BatchTable.put(tx, batch.withOrder(0, false));
     }

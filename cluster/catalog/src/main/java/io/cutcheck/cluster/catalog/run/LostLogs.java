@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class LostLogs {
   /** A lost run's part of a file, and the hash and size of that file. */
-  record Place(String run, long runId, FileSlice slice, Blob file) {}
+  public record Place(String run, long runId, FileSlice slice, Blob file) {}
 
   /** By the file's folder, and the run's id. */
   private static final Table<Place> PLACES = new Table<>("lost-logs", Place.class);
@@ -46,7 +46,7 @@ public final class LostLogs {
     return in(rows, file).map(Place::file).findFirst();
   }
 
-  static Stream<Place> in(Rows rows, String file) {
+  public static Stream<Place> in(Rows rows, String file) {
     return Stream.concat(
         PLACES
             .values(rows, StoredFile.folderOf(file))
@@ -58,13 +58,13 @@ public final class LostLogs {
     return FOLDERS.has(rows, run.id());
   }
 
-  static void note(Transaction tx, Place place) {
+  public static void note(Transaction tx, Place place) {
     String folder = StoredFile.folderOf(place.slice.file());
     PLACES.put(tx, place, folder, place.runId);
     FOLDERS.put(tx, folder, place.runId);
   }
 
-  static void forget(Transaction tx, RunRow run) {
+  public static void forget(Transaction tx, RunRow run) {
     UnplacedLogs.forget(tx, run);
     if (FOLDERS.get(tx, run.id()).orElse(null) instanceof String folder) {
       PLACES.delete(tx, folder, run.id());

@@ -51,7 +51,7 @@ public final class RejectedRuns {
 
   private RejectedRuns() {}
 
-  static void add(Transaction tx, RunRow run, JsonNode problems) {
+  public static void add(Transaction tx, RunRow run, JsonNode problems) {
     String hash = run.facts().tar().hash();
     boolean wasAcknowledged =
         REJECTED.get(tx, run.name(), hash).filter(Entry::acknowledged).isPresent();
@@ -67,7 +67,7 @@ public final class RejectedRuns {
     BY_AGE.put(tx, true, kind(entry.acknowledged), entry.clock, run.name(), hash);
   }
 
-  static void forget(Transaction tx, String run) {
+  public static void forget(Transaction tx, String run) {
     REJECTED.values(tx, run).toList().forEach(entry -> forget(tx, run, entry.sha256));
   }
 

@@ -28,7 +28,7 @@ public record RunRow(
     Setting<Boolean> pin,
     Tags tags,
     List<String> batches) {
-  static final int MOST_BATCHES = 100;
+  public static final int MOST_BATCHES = 100;
 
   public RunRow {
     batches = List.copyOf(batches);
@@ -78,7 +78,7 @@ public record RunRow(
         name, id, logs, facts, uploaded, nonce, setAt, clock, reprieved, pin, tags, names);
   }
 
-  RunRow uploadedAgain(long block, long now, Tags all) {
+  public RunRow uploadedAgain(long block, long now, Tags all) {
     return new RunRow(name, id, logs, facts, uploaded, nonce, block, now, false, pin, all, batches);
   }
 
@@ -87,7 +87,7 @@ public record RunRow(
         name, id, logs, facts, uploaded, nonce, block, clock, reprieved, pin, tags, batches);
   }
 
-  RunRow reprievedAt(long now) {
+  public RunRow reprievedAt(long now) {
     return new RunRow(name, id, logs, facts, uploaded, nonce, setAt, now, true, pin, tags, batches);
   }
 }

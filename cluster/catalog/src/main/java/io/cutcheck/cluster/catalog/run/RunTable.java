@@ -6,18 +6,11 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.batch.Doubt;
-import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
-import io.cutcheck.cluster.catalog.batch.MemberTable;
-import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
-import io.cutcheck.cluster.catalog.check.CheckTable;
-import io.cutcheck.cluster.catalog.check.Checkpoints;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
 import io.cutcheck.cluster.common.Blob;
-import java.util.List;
 import java.util.Optional;
 
 /** The runs, with their indexes and their uses of files. */
@@ -29,7 +22,7 @@ public final class RunTable {
   public static final Table<Boolean> PINNED = new Table<>("run-pin", Boolean.class);
 
   /** The others, by clock and name. */
-  static final Table<Boolean> BY_AGE = new Table<>("run-age", Boolean.class);
+  public static final Table<Boolean> BY_AGE = new Table<>("run-age", Boolean.class);
 
   /** The names of those that are {@linkplain RunRow#isPending pending}. */
   public static final Table<Boolean> PENDING = new Table<>("run-pending", Boolean.class);
@@ -85,22 +78,6 @@ public final class RunTable {
     RUNS.put(tx, run.touchedAt(tx.position()), run.name());
   }
 
-  /** For a run whose member there has gone. */
-  public static void leave(Transaction tx, RunRow run, String batch) {
-    CheckTable.forget(tx, run, batch);
-    put(tx, run, run.withBatches(run.batches().stream().filter(it -> !it.equals(batch)).toList()));
-  }
-
-  /** Deletes the run for a client, so that it leaves no trace in its batches. */
-  public static void delete(Transaction tx, RunRow run) {
-    deleteFrom(tx, run.batches(), run.name());
-    String twin = restoredName(run.facts().tar());
-    if (Doubt.isOpen(tx) && !RUNS.has(tx, twin)) {
-      Absences.note(tx, RUNS.key(twin)); // Each start of a node looks through its store again.
-    }
-    remove(tx, run);
-  }
-
   /**
    * That of logs which are found in the store after a rebuild, and whose own is taken or unknown.
    */
@@ -108,24 +85,8 @@ public final class RunTable {
     return "restored-%.16s".formatted(tar.hash());
   }
 
-  static void deleteFrom(Transaction tx, List<String> batches, String run) {
-    for (String batch : batches) {
-      MemberTable.remove(tx, batch, run);
-      Rejections.forgetLoss(tx, batch, run);
-    }
-    Absences.note(tx, RUNS.key(run));
-  }
-
-  static void remove(Transaction tx, RunRow run) {
-    ExpiredMembers.forget(tx, run.name());
-    erase(tx, run);
-  }
-
-  /** As if it had never come. Its members are the caller's concern. */
-  static void erase(Transaction tx, RunRow run) {
-    CheckTable.removeAll(tx, run);
-    Checkpoints.removeAll(tx, run.id());
-    PassedRunExpiry.forget(tx, run);
+  /** Removes its row and its indexes. Its checks and members are the caller's concern. */
+  public static void deleteRow(Transaction tx, RunRow run) {
     if (run.isLost()) {
       LostLogs.forget(tx, run);
     }

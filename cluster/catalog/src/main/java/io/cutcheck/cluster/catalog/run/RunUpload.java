@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One run of an {@link Upload}.
+ * One run of an upload.
  *
  * @param nonce the same in every attempt at one request
  * @param sameAs the id of the stored run of that name, if the node has found these logs to be the

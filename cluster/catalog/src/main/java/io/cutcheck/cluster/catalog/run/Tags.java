@@ -44,7 +44,7 @@ public record Tags(SortedMap<String, Setting<String>> settings) {
   }
 
   /** Why they may not take the place of those. */
-  Optional<String> limitPassed(String run, Tags old) {
+  public Optional<String> limitPassed(String run, Tags old) {
     if (settings.size() > Math.max(MOST_TAGS, old.settings.size())) {
       return Optional.of(run + " has " + MOST_TAGS + " tags already");
     }

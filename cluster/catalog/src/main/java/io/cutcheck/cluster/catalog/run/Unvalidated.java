@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.catalog.run;
 
-import io.cutcheck.cluster.catalog.cluster.NodeLimits;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,16 +33,16 @@ public record Unvalidated(
     return exceeded.stream().allMatch(it -> it.isExceededBy(other));
   }
 
-  Unvalidated having(Exceeded more) {
+  public Unvalidated having(Exceeded more) {
     List<Exceeded> all = Stream.concat(exceeded.stream(), Stream.of(more)).distinct().toList();
     return new Unvalidated(limits, all, wantsDigest, wasAccepted, acknowledged);
   }
 
-  Unvalidated within(NodeLimits higher) {
+  public Unvalidated within(NodeLimits higher) {
     return new Unvalidated(higher, exceeded, wantsDigest, wasAccepted, acknowledged);
   }
 
-  Unvalidated asAcknowledged() {
+  public Unvalidated asAcknowledged() {
     return new Unvalidated(limits, exceeded, wantsDigest, wasAccepted, true);
   }
 

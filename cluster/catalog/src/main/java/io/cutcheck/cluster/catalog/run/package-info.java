@@ -1,2 +1,2 @@
-/** Runs: their upload, pins, deletion, expiry and loss. */
+/** The rows of runs, with their tags and indexes. */
 package io.cutcheck.cluster.catalog.run;

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.catalog.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.run.Pin;
+import io.cutcheck.cluster.catalog.lifecycle.Pin;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.Arrays;

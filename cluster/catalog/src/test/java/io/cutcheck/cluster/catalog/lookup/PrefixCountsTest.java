@@ -2,7 +2,7 @@ package io.cutcheck.cluster.catalog.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.run.DeleteRun;
+import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.check.AskCheck;
+import io.cutcheck.cluster.catalog.queue.AskCheck;
 import io.cutcheck.cluster.catalog.suite.DeleteSuite;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.common.Unavailable;

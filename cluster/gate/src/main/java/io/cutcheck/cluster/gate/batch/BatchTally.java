@@ -2,8 +2,8 @@ package io.cutcheck.cluster.gate.batch;
 
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.Rejection;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.common.Unavailable;

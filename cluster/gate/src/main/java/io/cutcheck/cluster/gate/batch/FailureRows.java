@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.gate.batch;
 
-import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.query.Report;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;

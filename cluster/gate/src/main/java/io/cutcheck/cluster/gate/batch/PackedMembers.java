@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.gate.batch;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

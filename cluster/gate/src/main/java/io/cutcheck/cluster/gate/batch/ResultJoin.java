@@ -1,9 +1,9 @@
 package io.cutcheck.cluster.gate.batch;
 
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.batch.Failure;
 import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
+import io.cutcheck.cluster.catalog.check.Failure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

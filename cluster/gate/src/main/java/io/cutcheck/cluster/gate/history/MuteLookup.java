@@ -115,7 +115,7 @@ public record MuteLookup(RecordedLine line, LineBugs bugs, IssueRow issue) {
   }
 
   private boolean precedes(Night night) {
-    return ClusterState.blockOf(night.batchId()) <= issue.mute().at();
+    return ClusterState.positionOf(night.batchId()) <= issue.mute().at();
   }
 
   private IssueRow.Mute mute() {

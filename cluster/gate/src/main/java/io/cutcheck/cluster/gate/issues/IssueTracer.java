@@ -2,7 +2,7 @@ package io.cutcheck.cluster.gate.issues;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
-import io.cutcheck.cluster.catalog.batch.Failure;
+import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.Baseline;

@@ -8,9 +8,9 @@ import io.cutcheck.cluster.archive.LogPosition;
 import io.cutcheck.cluster.archive.LongestChain;
 import io.cutcheck.cluster.archive.Snapshot;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.keeper.LogContext;
 import io.cutcheck.cluster.keeper.RebuildRefused;
@@ -258,7 +258,7 @@ final class RebuildSource {
         context.archive().read(snapshot, rows::load);
         return rows.view(
             view ->
-                new Doubt.OpenSince().read(view.rows()) > HistoryTable.forcedAt(view.rows())
+                new RebuildDoubt.OpenSince().read(view.rows()) > HistoryTable.forcedAt(view.rows())
                     ? view.sighting()
                     : view.forced());
       } catch (IOException e) {

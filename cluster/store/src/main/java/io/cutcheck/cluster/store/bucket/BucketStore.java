@@ -5,7 +5,7 @@ import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.StoredFile;
-import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.catalog.repair.LoseFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Bucket;

@@ -4,9 +4,9 @@ import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.file.DiscardCopies;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.LostLogs;
@@ -57,7 +57,7 @@ public record Orphan(FileName file, List<Part> parts) {
   private static boolean isOrphan(Rows rows, FileName file) {
     return !file.hasOlderForm()
         && file.stamp() >= HistoryTable.forcedAt(rows)
-        && !Doubt.isOpen(rows)
+        && !RebuildDoubt.isOpen(rows)
         && !FileTable.FILES.has(rows, file.toString())
         && !new LostLogs.MayBeIn(file.toString()).read(rows);
   }

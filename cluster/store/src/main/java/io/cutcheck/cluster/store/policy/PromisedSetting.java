@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.store.policy;
 
-import io.cutcheck.cluster.catalog.cluster.NodePromises;
 import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
+import io.cutcheck.cluster.catalog.node.NodePromises;
 import io.cutcheck.cluster.peer.Peers;
 import java.util.ArrayList;
 import java.util.List;

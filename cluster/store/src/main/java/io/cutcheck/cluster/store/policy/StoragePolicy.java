@@ -1,14 +1,14 @@
 package io.cutcheck.cluster.store.policy;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.cluster.CountAbsent;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
-import io.cutcheck.cluster.catalog.cluster.Layout;
-import io.cutcheck.cluster.catalog.cluster.NodePromises;
-import io.cutcheck.cluster.catalog.cluster.NodePromises.Flag;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.cluster.Terms.Promise;
+import io.cutcheck.cluster.catalog.node.CountAbsent;
+import io.cutcheck.cluster.catalog.node.DrainList;
+import io.cutcheck.cluster.catalog.node.Layout;
+import io.cutcheck.cluster.catalog.node.NodePromises;
+import io.cutcheck.cluster.catalog.node.NodePromises.Flag;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;

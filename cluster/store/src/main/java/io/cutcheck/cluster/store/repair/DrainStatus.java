@@ -2,9 +2,9 @@ package io.cutcheck.cluster.store.repair;
 
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.cluster.DrainList;
-import io.cutcheck.cluster.catalog.cluster.NodeRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.node.DrainList;
+import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.store.RunsOfFiles;
 import java.util.List;
 import java.util.Objects;

@@ -2,7 +2,7 @@ package io.cutcheck.cluster.store.repair;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.file.FileRow;
-import io.cutcheck.cluster.catalog.run.LoseFile;
+import io.cutcheck.cluster.catalog.repair.LoseFile;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;

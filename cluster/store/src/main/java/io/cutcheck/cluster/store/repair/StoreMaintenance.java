@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.store.repair;
 
-import io.cutcheck.cluster.catalog.cluster.DrainList;
 import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.node.DrainList;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;

@@ -1,0 +1,49 @@
+package io.cutcheck.cluster.catalog.job;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.catalog.check.CheckId;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+
+/**
+ * What the first reading of a run's logs has shown. With neither facts nor problems, they need more
+ * memory than was guessed.
+ *
+ * @param job that which has read them
+ * @param facts null unless they are valid
+ * @param digest that of valid logs, if it was wanted
+ * @param problems the contract's list, or null
+ * @param limits those within which the problems were found
+ */
+public record Validation(
+    CheckId job, RunFacts facts, String digest, JsonNode problems, NodeLimits limits) {
+
+  public static Validation valid(CheckId job, RunFacts facts, String digest) {
+    return new Validation(job, facts, digest, null, null);
+  }
+
+  public static Validation rejected(CheckId job, JsonNode problems, NodeLimits limits) {
+    return new Validation(job, null, null, problems, limits);
+  }
+
+  public static Validation underestimated(CheckId job) {
+    return new Validation(job, null, null, null, null);
+  }
+
+  public boolean isValid() {
+    return facts != null;
+  }
+
+  /** Whether a node with higher limits might take a run that has these problems. */
+  public static boolean isTooLarge(JsonNode problems) {
+    return problems.valueStream().allMatch(it -> "too_large".equals(it.path("code").asText()));
+  }
+
+  /** Whether one with more memory might. */
+  public static boolean lacksMemory(JsonNode problems) {
+    return isTooLarge(problems)
+        && problems
+            .valueStream()
+            .allMatch(it -> it.path("message").asText().contains("bytes of memory"));
+  }
+}
