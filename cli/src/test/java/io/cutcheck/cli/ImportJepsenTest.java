@@ -35,7 +35,16 @@ class ImportJepsenTest {
           0 info write 0; 1 info write 0; 2 ok read 0                                @ @
           0 ok write 0; 1 ok read nil                                                @ @ not linearizable
           0 ok write 1; 0 ok write nil; 1 ok read nil                                @ --initial=1 @
-          0 ok read 0; 0 ok cas [0 1]; 0 ok read nil                                 @ --initial=0 @
+          0 ok read 0; 0 ok cas [0 1]; 0 ok read 1                                   @ --initial=0 @
+          0 ok read 0; 0 ok cas [0 1]; 0 ok read nil                                 @ --initial=0 @ not linearizable
+          0 ok read 0; 0 ok read nil; 0 ok write 1                                   @ --initial=0 @ not linearizable
+          0 ok write 0; 0 ok read nil                                                @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ --initial=0 @
+          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1                @ --initial=0 @
+          0 ok read nil; 0 ok write 1; 0 ok read nil                                 @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read 0                                   @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok cas [0 1]                                              @ --initial=0 @ not linearizable
+          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok cas [2 [5 6]]              @ --initial=5 @
           0 ok read 0                                                                @ --workload=cas-register @ not linearizable
           0 invoke write nil; 0 +ok write 3; 1 ok read 3                             @ @
           0 fail write 3; 1 ok read 3                                                @ @ not linearizable

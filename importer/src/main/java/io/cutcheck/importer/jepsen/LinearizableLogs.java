@@ -2,8 +2,13 @@ package io.cutcheck.importer.jepsen;
 
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,31 +29,20 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
         EdnValues.areNonZeroIntegers(
             Stream.concat(
                 Stream.of(initial), history.calls().stream().flatMap(LinearizableLogs::valuesOf)));
-    boolean holdsNil =
-        initial == null
-            || history.calls().stream()
-                .anyMatch(it -> !it.is("read") && valuesOf(it).toList().getLast() == null);
-    long blind =
-        holdsNil
-            ? 0
-            : history.calls().stream()
-                .filter(it -> it.is("read") && it.isOk() && it.result() == null)
-                .count();
-    if (blind > 0) {
-      history
-          .notes()
-          .add(
-              "the register never holds nil, so %d reads of nil are taken to say nothing, as in Knossos"
-                  .formatted(blind));
-    }
+    Set<String> absent = initial == null ? Set.of() : absentAtFirst();
     Object zero = EdnValues.logged(null, integers);
     run.declare("key", "", "value", zero, "old", zero);
-    start(EdnValues.logged(initial, integers), initial != null, "ok write", "write", "cas");
+    start(
+        key -> absent.contains(key) ? zero : EdnValues.logged(initial, integers),
+        initial != null,
+        "ok write",
+        "write",
+        "cas");
     run.logCalls(
         (call, log) -> {
           List<Object> values = valuesOf(call).map(it -> EdnValues.logged(it, integers)).toList();
-          if (call.is("read") && (!call.isOk() || call.result() == null && !holdsNil)) {
-            log.add(call.ended(), call.isOk() ? "blind read" : call.label(), null);
+          if (call.is("read") && !call.isOk()) {
+            log.add(call.ended(), call.label(), null);
           } else if (!call.is("cas")) {
             RunFolder.complete(call, log, "key", call.keyText(), "value", values.getFirst());
           } else if (call.outcome() == Type.FAIL
@@ -76,6 +70,35 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
         });
   }
 
+  /**
+   * The keys that read nil before anything shows another value. Nobody has created such a key, so
+   * it starts as nil, whatever the model's first value is. Where a client writes nil, that explains
+   * it.
+   */
+  private Set<String> absentAtFirst() {
+    Map<String, Integer> shownAt = new HashMap<>();
+    Set<String> absent = new HashSet<>();
+    for (ClientCall call : history.calls()) {
+      boolean isNil = valuesOf(call).toList().getLast() == null;
+      if (isNil && !call.is("read") && call.outcome() != Type.FAIL) {
+        return Set.of();
+      } else if (call.isOk() && !isNil) {
+        shownAt.merge(call.keyText(), call.ended(), Math::min);
+      } else if (call.isOk()
+          && call.began() < shownAt.getOrDefault(call.keyText(), Integer.MAX_VALUE)) {
+        absent.add(call.keyText());
+      }
+    }
+    if (!absent.isEmpty()) {
+      history
+          .notes()
+          .add(
+              "keys that read nil before any other value start as nil, and not as --initial: "
+                  + absent.size());
+    }
+    return absent;
+  }
+
   private static Stream<Object> valuesOf(ClientCall call) {
     return call.is("cas")
         ? ((List<?>) call.argument()).stream().map(it -> it)
@@ -86,7 +109,8 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
    * Stores each key's first value before the history begins. Even the zero is stored if nothing
    * else surely is, since values may repeat only where some write has an answer.
    */
-  private void start(Object value, boolean isNeeded, String label, String... storing) {
+  private void start(
+      Function<String, Object> values, boolean isNeeded, String label, String... storing) {
     if (isNeeded
         || history.calls().stream()
             .noneMatch(it -> it.isOk() && List.of(storing).contains(it.function()))) {
@@ -96,7 +120,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
           .forEach(
               key -> {
                 run.log("start").add(-2, "invoke", null);
-                run.log("start").add(-2, label, null, "key", key, "value", value);
+                run.log("start").add(-2, label, null, "key", key, "value", values.apply(key));
               });
     }
   }
@@ -107,7 +131,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
       throw new ImportException("the values of kv are strings; write --initial '\"a\"'");
     }
     run.declare("key", "", "value", "");
-    start(Objects.requireNonNullElse(initial, ""), initial != null, "ok put", "put", "delete");
+    start(_ -> Objects.requireNonNullElse(initial, ""), initial != null, "ok put", "put", "delete");
     run.logCalls(
         (call, log) -> {
           Object value =
