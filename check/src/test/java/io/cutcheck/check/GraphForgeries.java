@@ -127,6 +127,14 @@ final class GraphForgeries {
         .forEach(donor -> claim(question, donor.outcome(), proofOf(donor), false));
     opposites(question, verdict)
         .forEach(outcome -> claim(question, outcome, bareProof(question, outcome), false));
+    if (verdict.status() == Status.HELD
+        && question.query().modality() == Modality.POSSIBLY
+        && question.query().predicate() instanceof Expr.And and) {
+      for (int place = -1; place <= and.operands().size(); place++) {
+        Proof proof = Proof.of(new Derivation.FalseOperand(place, Derivation.BOUNDS));
+        claim(question, new Outcome.NeverHeld("forged", ""), proof, false);
+      }
+    }
     if (isSmall) {
       verdict.outcome().anyWitness().ifPresent(witness -> addWithOtherSchedule(question, witness));
     }

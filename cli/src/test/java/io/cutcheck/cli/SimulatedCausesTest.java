@@ -81,15 +81,12 @@ class SimulatedCausesTest {
             IsolationSimulator.DatabaseBug.values(),
             (it, bug) -> new IsolationSimulator(it, bug).play());
 
-    // The first three make every anomaly that the milder bug does. The last two show alike: as a
-    // stale read that only real time forbids.
+    // The first three make every anomaly that the milder bug does.
     assertThat(excuses(bugs))
         .isSubsetOf(
             "VALIDATES_NOTHING excuses VALIDATES_ONLY_WRITES",
             "RESTARTS_EMPTY excuses VALIDATES_ONLY_WRITES",
-            "RESTARTS_EMPTY excuses VALIDATES_NOTHING",
-            "HIDES_BEHIND_HEARTBEATS excuses READS_OLD_SNAPSHOT",
-            "READS_OLD_SNAPSHOT excuses HIDES_BEHIND_HEARTBEATS");
+            "RESTARTS_EMPTY excuses VALIDATES_NOTHING");
   }
 
   @Test

@@ -122,8 +122,10 @@ public final class RandomGraphQueries {
           "any(%sreaches(t, t, %s) for t in keys('waits') if t != %s)"
               .formatted(random.of("", "not "), edges(), node());
       case 8 -> "%s and not reaches('c', 'b', %s)".formatted(condition(), edges());
-      case 9, 10 ->
-          "cycle(%s) %s %s".formatted(edges(), random.of("and", "and", "or"), condition());
+      case 10 ->
+          "%s and %s and (%s and %s or cycle(%s))"
+              .formatted(condition(), condition(), condition(), condition(), edges());
+      case 9 -> "cycle(%s) %s %s".formatted(edges(), random.of("and", "and", "or"), condition());
       case 11 ->
           "%s(cycle(((k, r.waits[k]) for k in r.waits), ((k, r.holds[k]) for k in r.holds)) for r in procs)"
               .formatted(random.of("any", "not all", "2 <= count"));

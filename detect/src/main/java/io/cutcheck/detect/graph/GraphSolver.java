@@ -16,6 +16,7 @@ import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ public final class GraphSolver {
   private static final String SUMMARY =
       "cycle lists each edge with the cuts that have it, and looks for a cycle among those that"
           + " share a cut";
+
+  private static final String WHATEVER_ITS_GRAPHS = "all cuts: it is false whatever its graphs are";
 
   private final GraphContext context;
   private final EventOrder order;
@@ -58,7 +61,8 @@ public final class GraphSolver {
       return context.plain().apply(query);
     }
     try {
-      return new GraphSolver(query, context).decide();
+      GraphSolver solver = new GraphSolver(query, context);
+      return solver.behindGuards().orElseGet(solver::decide);
     } catch (OutOfSteps | TooManyRows e) {
       return context.incomplete(METHOD, e);
     }
@@ -67,6 +71,54 @@ public final class GraphSolver {
   /** The method, for {@code explain}. */
   public static String summary() {
     return SUMMARY.replaceFirst(" ", ": ");
+  }
+
+  /**
+   * For {@code possibly a and b and (c or d)}, where only the alternatives have graphs: a guard
+   * that is never true spares them all, and otherwise they are asked alone.
+   */
+  private Optional<Decision> behindGuards() {
+    if (query.modality() != Modality.POSSIBLY
+        || !(query.predicate() instanceof Expr.And(List<Expr> operands, _))
+        || !(operands.getLast() instanceof Expr.Or alternatives)
+        || operands.stream().limit(operands.size() - 1).anyMatch(Expr::hasTabularForm)) {
+      return Optional.empty();
+    }
+    List<Conclusion> guards = new ArrayList<>();
+    while (guards.size() < operands.size() - 1) {
+      guards.add(plan(operands.get(guards.size())));
+      if (guards.getLast() instanceof Conclusion.Refuted(Derivation steps)) {
+        return Optional.of(
+            new Decision.NeverHeld(
+                "weaken",
+                WHATEVER_ITS_GRAPHS,
+                new Derivation.FalseOperand(guards.size() - 1, steps)));
+      }
+    }
+    return switch (decide(query.asking(Modality.POSSIBLY, alternatives), context)) {
+      case Decision.NeverHeld it ->
+          Optional.of(
+              new Decision.NeverHeld(
+                  it.method(),
+                  it.coverage(),
+                  new Derivation.FalseOperand(guards.size(), it.refutation())));
+      case Decision.Held it -> withGuards(it, operands, guards);
+      case Decision it -> Optional.of(it);
+    };
+  }
+
+  private Optional<Decision> withGuards(
+      Decision.Held held, List<Expr> operands, List<Conclusion> guards) {
+    List<Binding> rows = new ArrayList<>(held.tuple());
+    for (int at = 0; at < guards.size(); at++) {
+      if (guards.get(at) instanceof Conclusion.Witness it
+          && Arrays.equals(it.cut(), held.witness())) {
+        rows.addAll(it.tuple());
+      } else if (!isTrueAt(held.witness(), operands.get(at), context.meter())) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(new Decision.Held(held.method(), held.witness(), Optional.empty(), rows));
   }
 
   private Decision decide() {
@@ -249,8 +301,7 @@ public final class GraphSolver {
     }
     return Optional.of(
         query.modality() == Modality.POSSIBLY
-            ? new Decision.NeverHeld(
-                "weaken", "all cuts: it is false whatever its graphs are", steps)
+            ? new Decision.NeverHeld("weaken", WHATEVER_ITS_GRAPHS, steps)
             : new Decision.Avoidable("weaken", order::schedule, Optional.of(steps)));
   }
 

@@ -147,6 +147,9 @@ public sealed interface Derivation {
    */
   record NoPath(List<Span> graphs, Derivation rest) implements Derivation {}
 
+  /** The predicate is written as an {@code and}, and the operand in this place is never true. */
+  record FalseOperand(int place, Derivation refutation) implements Derivation {}
+
   /** Of a {@code for ...: definitely}: each binding that is false at the full cut has its steps. */
   record EachBinding(List<OfBinding> bindings) implements Derivation {}
 

@@ -25,6 +25,14 @@ public record GraphClaims(CutClaims plain, CheckScope scope, List<Binding> hints
     implements CutClaims {
   @Override
   public Optional<int[]> trueCut(Expr written, Optional<Derivation> steps) {
+    if (steps.orElse(null) instanceof Derivation.FalseOperand(int place, Derivation refutation)) {
+      boolean isRefuted =
+          written instanceof Expr.And and
+              && place >= 0
+              && place < and.operands().size()
+              && trueCut(and.operands().get(place), Optional.of(refutation)).isEmpty();
+      return isRefuted ? Optional.empty() : trueCut(written, Optional.empty());
+    }
     Expr predicate = new PlainStatistics(scope.run()).in(written);
     if (!predicate.hasTabularForm()) {
       return plain.trueCut(predicate, steps.map(GraphClaims::rest));
