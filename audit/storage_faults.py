@@ -84,12 +84,17 @@ class StorageFaults(Faults):
     def hung_disk(self, _):
         """No sync returns on the node that has an endless job, and its process lives on. It must give up its place and all its jobs."""
         api, run, sample = self.operator, f"hung-{self.count}", self.clients.corpus.pick(self.rng, "endless")
-        self._persist(lambda url: api.upload(url, run, sample, *self.clients.corpus.samples[sample]["suites"]))
-        deadline = now() + 60
-        while not (owners := self._owners(run, self.lab.machines)) and now() < deadline:
-            time.sleep(0.2)
-        # If a worker has the job, the node's own are those of the clients.
-        machine = next((machine for machine in self.lab.machines if machine.name in owners), self.lab.machines[0])
+        for worker in self.lab.workers:  # So that a node gets the job.
+            worker.pause()
+        try:
+            self._persist(lambda url: api.upload(url, run, sample, *self.clients.corpus.samples[sample]["suites"]))
+            names, deadline = {machine.name for machine in self.lab.machines}, now() + 60
+            while not (owners := names.intersection(self._owners(run, self.lab.machines))) and now() < deadline:
+                time.sleep(0.2)
+        finally:
+            for worker in self.lab.workers:
+                worker.resume()
+        machine = next(machine for machine in self.lab.machines if machine.name in owners)
         others = self.lab.others(machine)
         machine.set_shim(sync_millis=DAY * 1000)
         try:
@@ -98,8 +103,7 @@ class StorageFaults(Faults):
             members = [node["id"] for node in self._persist(api.cluster, machines=others)["reply"]["nodes"]]
             runs = {upload["run"] for upload in self.clients.acknowledged[-200:]}
             jobs = [name for name in [run, *runs] if machine.name in self._owners(name, others)]
-            # A job that nobody had can have no successor, which breaks the promise.
-            facts = dict(member=machine.name in members, jobs=jobs, successors=owners and self._owners(run, others))
+            facts = dict(member=machine.name in members, jobs=jobs, successors=self._owners(run, others))
             self.lab.record.write(op="hung_disk", end=now(), url=machine.url, **facts)
         finally:
             machine.set_shim(sync_millis=0)

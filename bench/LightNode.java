@@ -146,6 +146,11 @@ boolean isReady() {
     }
 
     @Override
+    public Duration timeServing() {
+      return Duration.ZERO;
+    }
+
+    @Override
     public Duration timeGiven() {
       return Duration.ofNanos(System.nanoTime());
     }

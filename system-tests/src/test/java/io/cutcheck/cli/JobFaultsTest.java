@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.generate.Recipe;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A crash may delay a job, but never loses it or changes its answer. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -45,44 +48,43 @@ class JobFaultsTest {
   @TempDir private Path folder;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "upload_received upload_validated upload_kept",
-        "upload_replicated upload_recorded job_started",
-        "verdict_decided verdict_replicated verdict_recorded"
-      })
-  void aNodeMayDieAtAnyStep(String points) throws Exception {
+  @CsvSource({
+    "201, upload_received upload_validated upload_kept",
+    "201, upload_replicated upload_recorded job_started",
+    "201, verdict_decided verdict_replicated verdict_recorded",
+    "202, upload_recorded upload_validated job_started",
+    "202, verdict_decided verdict_replicated verdict_recorded"
+  })
+  void aNodeMayDieAtAnyStep(int status, String points) throws Exception {
+    Path onlyTheVictim = folder.resolve("only-the-victim");
     try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      for (int other = 1; other < 3; other++) {
+        cluster.node(other).kill();
+        cluster.node(other).start(Map.of("CUTCHECK_NO_JOBS_WHILE", onlyTheVictim.toString()));
+        cluster.awaitReady(other);
+      }
       Machine victim = cluster.node(0);
       victim.kill();
       for (String point : points.split(" ")) {
+        Files.createFile(onlyTheVictim);
         victim.start(Map.of(CRASH_AT, point));
         cluster.awaitReady(0);
-        // Its own upload's job is only preferred for the victim, which may be slow to start.
-        for (int sent = 0; sent < 5 && victim.isRunning(); sent++) {
-          sendToVictim(cluster, Sample.of(folder, point + "-" + sent, 1));
-        }
+        Sample run = Sample.of(folder, point, 1);
+        run.putSuite(cluster.api(1));
+        boolean acknowledged = acknowledges(cluster.api(0), run, status);
         Eventually.holds("the crash at " + point, () -> !victim.isRunning());
         assertThat(victim.log()).contains("crash point " + point);
+        Files.delete(onlyTheVictim);
+
+        boolean recorded = cluster.api(1).persist("/v1/runs/" + point).status() == 200;
+        assertThat(recorded || !acknowledged).isTrue();
+        if (!recorded) {
+          run.upload(cluster.api(2));
+        }
+        run.assertIntact(cluster.api(1));
       }
       assertThat(cluster.api(1).persist("/v1/cluster").json().get("alarms")).isEmpty();
     }
-  }
-
-  private static void sendToVictim(TestCluster cluster, Sample run) throws Exception {
-    Api other = cluster.api(1);
-    run.putSuite(other);
-    boolean acknowledged = acknowledges(cluster.api(0), run);
-    Eventually.holds(
-        "the crash, or another node's verdict",
-        () -> !cluster.node(0).isRunning() || acknowledged && !isRunning(verdict(other, run, 0)));
-
-    boolean recorded = other.persist("/v1/runs/" + run.name()).status() == 200;
-    assertThat(recorded || !acknowledged).isTrue();
-    if (!recorded) {
-      run.upload(cluster.api(2));
-    }
-    run.assertIntact(other);
   }
 
   @Test
@@ -93,7 +95,7 @@ class JobFaultsTest {
       cluster.awaitReady(0);
       Sample run = Sample.of(folder, "abandoned", 1);
       run.putSuite(cluster.api(0));
-      assertThat(acknowledges(cluster.api(0), run)).isFalse();
+      assertThat(acknowledges(cluster.api(0), run, 201)).isFalse();
       assertThat(run.hasSoundCopyIn(cluster.node(0).data())).isTrue();
       Eventually.holds("the crash", () -> !cluster.node(0).isRunning());
       cluster.node(0).start();
@@ -152,7 +154,7 @@ class JobFaultsTest {
         node.start(Map.of(CRASH_AT, "job_started"));
         if (crash == 0) {
           cluster.awaitReady(0);
-          storeEarly(api, run);
+          acknowledges(api, run, 201);
         }
         Eventually.holds("the crash", () -> !node.isRunning());
       }
@@ -164,6 +166,56 @@ class JobFaultsTest {
       assertThat(verdict.get("progress").asText()).startsWith("set aside after 5 failed attempts");
       run.assertIntact(api);
     }
+  }
+
+  @Test
+  void aPlainUploadIsAnsweredThoughItsJobWasSetAsideBeforeItHadReadTheRun() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      Sample run = Sample.of(folder, "poison", 1);
+      run.putSuite(api);
+      node.kill();
+      for (int crash = 0; crash < 5; crash++) {
+        node.start(Map.of(CRASH_AT, "upload_validated"));
+        if (crash == 0) {
+          cluster.awaitReady(0);
+          assertThat(acknowledges(api, run, 201)).isFalse();
+        }
+        Eventually.holds("the crash", () -> !node.isRunning());
+      }
+
+      node.start();
+      cluster.awaitReady(0);
+      assertThat(api.put(run.uploadPath(), run.bytes()).status()).isIn(200, 201);
+      run.assertIntact(api);
+    }
+  }
+
+  /** Each run of the backlog keeps the core for two seconds before it counts as long. */
+  @Test
+  void aPlainUploadIsJudgedAheadOfTheBacklog() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--cores", "1")) {
+      Api api = cluster.api(0);
+      Sample run = endless("run");
+      run.putSuite(api);
+      for (int i = 0; i < 100; i++) {
+        api.sendOnce(
+                api.request("/v1/runs/early" + i + "?suite=run&batch=night")
+                    .header("Prefer", "respond-async")
+                    .PUT(BodyPublishers.ofByteArray(run.bytes())))
+            .is(202);
+      }
+      api.put("/v1/runs/plain?suite=run&batch=night", run.bytes()).is(201);
+      api.put("/v1/runs/early99?suite=run&batch=night", run.bytes()).is(200);
+      api.put("/v1/runs/bad?suite=run&batch=night", unmatchedReceive()).is(422);
+    }
+  }
+
+  private byte[] unmatchedReceive() throws Exception {
+    var tar = new ByteArrayOutputStream();
+    Traces.writeTar(RunSource.ofLogs("bad", Map.of("p.jsonl", "{\"recv\":[\"m7\"]}\n")), tar);
+    return tar.toByteArray();
   }
 
   @Test
@@ -274,25 +326,13 @@ class JobFaultsTest {
     return run;
   }
 
-  private static boolean acknowledges(Api api, Sample run) throws Exception {
+  private static boolean acknowledges(Api api, Sample run, int status) throws Exception {
+    var request = api.request(run.uploadPath()).PUT(BodyPublishers.ofByteArray(run.bytes()));
     try {
-      api.put(run.uploadPath(), run.bytes()).is(201);
+      api.sendOnce(status == 202 ? request.header("Prefer", "respond-async") : request).is(status);
       return true;
     } catch (IOException died) {
       return false;
-    }
-  }
-
-  /** A run that has never been validated is shown only if its upload did not wait for that. */
-  private static void storeEarly(Api api, Sample run) throws Exception {
-    try {
-      api.sendOnce(
-              api.request(run.uploadPath())
-                  .header("Prefer", "respond-async")
-                  .PUT(BodyPublishers.ofByteArray(run.bytes())))
-          .is(202);
-    } catch (IOException _) {
-      // Its job may kill the node before the answer is out.
     }
   }
 

@@ -251,14 +251,9 @@ class SpreadSearchTest {
       helper++;
     }
     Fault.KILL.strike(cluster.node(helper));
-    // Its progress may say "queued" now: a job's holder is known only to the leader, who may be
-    // dead.
-    JsonNode afterTheKill = verdictOf(client.report("climbers", wall.suite(), 0, false));
+    assertThat(progress("climbers", wall)).as("the kill came in mid-search").contains("searching");
     wall.assertSameAsLocal("climbers");
     Fault.KILL.heal(cluster.node(helper));
-    assertThat(afterTheKill.path("status").asText())
-        .as("the kill came in mid-search")
-        .isEqualTo("running");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.cutcheck.check.CheckOptions;
 import io.cutcheck.cli.options.DurationConverter;
 import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.InjectedFailure;
+import io.cutcheck.cluster.queue.WithheldJobs;
 import io.cutcheck.cluster.search.SearchSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,5 +76,6 @@ final class CheckingOptions {
     // they break the node on purpose. Set them only in fault tests. See journal/faults.md.
     Optional.ofNullable(System.getenv("CUTCHECK_CRASH_AT")).ifPresent(CrashPoint::arm);
     Optional.ofNullable(System.getenv("CUTCHECK_FAIL_QUESTION")).ifPresent(InjectedFailure::arm);
+    Optional.ofNullable(System.getenv("CUTCHECK_NO_JOBS_WHILE")).ifPresent(WithheldJobs::arm);
   }
 }

@@ -158,7 +158,7 @@ public record JobServices(
         board,
         publisher,
         checkpoints,
-        new CheckWaits(catalog, peers, queue, clock),
+        new CheckWaits(catalog, peers, queue, executor, clock),
         tasks);
   }
 

@@ -112,6 +112,7 @@ final class JobAttempt {
     }
     CrashPoint.UPLOAD_VALIDATED.reach();
     validation = reading.validation();
+    permit.hasAcknowledged();
     return ValidationJob.is(id()) ? null : reading.trace();
   }
 

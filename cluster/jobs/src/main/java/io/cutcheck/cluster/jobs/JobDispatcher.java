@@ -113,6 +113,12 @@ public final class JobDispatcher implements JobHolder {
     queue.find(id).filter(job -> job.since() == since).ifPresent(this::end);
   }
 
+  @Override
+  public synchronized void giveBack(CheckId id) {
+    queue.find(id).filter(_ -> !isUnderWay(id)).ifPresent(this::end);
+    wantsMore.run();
+  }
+
   private void end(QueuedJob job) {
     job.end();
     if (queue.withdraw(job)) {
@@ -164,7 +170,7 @@ public final class JobDispatcher implements JobHolder {
 
   /** The first checks of small runs that wait here, in the scheduler's unit of cost. */
   public long waitingSmallCost() {
-    return queue.waitingCost(Line.SMALL_UPLOAD);
+    return queue.waitingCost(Line.SMALL_UPLOAD) + queue.waitingCost(Line.SMALL_AWAITED);
   }
 
   private void dispatchNext(Line line) throws IOException, InterruptedException {
@@ -192,10 +198,17 @@ public final class JobDispatcher implements JobHolder {
     boolean alone = RetryPolicy.runsAlone(record.claim()) && workClass != WorkClass.LONG;
     long memory =
         alone ? Permit.ALL_MEMORY : memoryFor(job, record.run(), suite) + suites.heapOf(record);
-    Permit permit = scheduler.request(workClass, job.history(), memory, job.cost());
+    Permit permit =
+        record.isAwaited() && !alone
+            ? scheduler.requestToAcknowledge(job.history(), memory, job.cost())
+            : scheduler.request(workClass, job.history(), memory, job.cost());
     queue.passedOn(line);
     if (!awaitAdmission(job, line, permit, changesSeen)) {
-      queue.enqueue(job, workClass);
+      if (permit.acknowledges()) {
+        release(job); // Its client is better served by a machine that has no protected work.
+      } else {
+        queue.enqueue(job, workClass);
+      }
     } else if (begin(job, permit)) {
       tasks.once("a job", () -> run(job, record, suite, permit));
     } else {
@@ -226,7 +239,8 @@ public final class JobDispatcher implements JobHolder {
     try {
       while (!permit.awaitAdmission(POLL)) {
         boolean hasRivals = line.workClass != WorkClass.UPLOAD && !queue.tookLongestWaiting(line);
-        if (job.hasEnded() || hasRivals && queue.changes(line) != changesSeen) {
+        boolean isShutOut = permit.acknowledges() && !scheduler.fitsBesideProtected(permit);
+        if (job.hasEnded() || isShutOut || hasRivals && queue.changes(line) != changesSeen) {
           return false;
         }
       }
@@ -278,7 +292,7 @@ public final class JobDispatcher implements JobHolder {
             () -> {
               if (!run.isValidated()) {
                 Trace trace = attempt.validate(loader);
-                executor.recordValidationSoon(attempt);
+                executor.afterValidation(attempt);
                 beganAt.set(endStage(job, Stage.VALIDATING, beganAt.get()));
                 return trace;
               }

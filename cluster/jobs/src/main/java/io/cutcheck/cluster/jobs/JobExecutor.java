@@ -312,8 +312,13 @@ public final class JobExecutor {
 
   /**
    * A client may be waiting for it. That of a small run goes with its verdicts, if they are quick.
+   * A job that may kill its machine records it before any question.
    */
-  void recordValidationSoon(JobAttempt attempt) {
+  void afterValidation(JobAttempt attempt) throws Unavailable {
+    if (attempt.job().isCounted()) {
+      recordValidation(attempt);
+      return;
+    }
     tasks.once(
         "recording a validation",
         () -> {

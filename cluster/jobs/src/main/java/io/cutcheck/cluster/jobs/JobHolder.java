@@ -21,6 +21,9 @@ public interface JobHolder {
   /** The job was finished, cancelled or moved. An attempt publishes what it has. */
   void end(CheckId id, long since);
 
+  /** Another machine is idle, so this one lets go of the job, unless it has begun it by now. */
+  void giveBack(CheckId id);
+
   /** The jobs that it means to finish. */
   List<HeldJob> held();
 

@@ -24,7 +24,9 @@ final class JobQueue {
     AD_HOC(WorkClass.AD_HOC),
     RECHECK(WorkClass.RECHECK),
     LONG(WorkClass.LONG),
-    SMALL_UPLOAD(WorkClass.UPLOAD);
+    SMALL_UPLOAD(WorkClass.UPLOAD),
+    AWAITED(WorkClass.UPLOAD),
+    SMALL_AWAITED(WorkClass.UPLOAD);
 
     final WorkClass workClass;
 
@@ -33,6 +35,9 @@ final class JobQueue {
     }
 
     static Line of(QueuedJob job, WorkClass workClass) {
+      if (job.isAwaited()) {
+        return job.isSmallUpload() ? SMALL_AWAITED : AWAITED;
+      }
       return workClass == WorkClass.UPLOAD && job.isSmallUpload()
           ? SMALL_UPLOAD
           : valueOf(workClass.name());

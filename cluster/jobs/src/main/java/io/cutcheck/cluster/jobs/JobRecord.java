@@ -6,6 +6,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.job.JobRequest;
@@ -63,6 +64,11 @@ public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId) 
   /** Null if no job is left to do. */
   public JobClaim claim() {
     return check.claim();
+  }
+
+  /** Whether an upload's answer waits for this job to validate the run. */
+  boolean isAwaited() {
+    return claim().origin() == JobOrigin.AWAITED && !run.isValidated();
   }
 
   boolean hasSmallLogs() {

@@ -63,9 +63,14 @@ final class QueuedJob {
   private static WorkClass classFor(JobOrigin origin) {
     return switch (origin) {
       case AD_HOC -> WorkClass.AD_HOC;
-      case UPLOAD -> WorkClass.UPLOAD;
+      case AWAITED, UPLOAD -> WorkClass.UPLOAD;
       case BACKGROUND -> WorkClass.RECHECK;
     };
+  }
+
+  /** Whether a client waits for it to validate its run, and no attempt here has begun to. */
+  boolean isAwaited() {
+    return granted != null && granted.isAwaited();
   }
 
   /** The record that came with the grant, until an attempt has begun. */

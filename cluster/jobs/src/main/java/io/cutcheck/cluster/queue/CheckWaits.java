@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.jobs.JobExecutor;
 import io.cutcheck.cluster.jobs.JobProgress;
 import io.cutcheck.cluster.jobs.RetryPolicy;
 import io.cutcheck.cluster.peer.Peers;
@@ -19,7 +20,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 
 /** Lets a client's call wait for a check, and says how far its job has come. */
-public record CheckWaits(Catalog catalog, Peers peers, QueueRelay queue, Clock clock) {
+public record CheckWaits(
+    Catalog catalog, Peers peers, QueueRelay queue, JobExecutor own, Clock clock) {
 
   /** The watch tells of every change, so these reads only guard against its failure. */
   private static final Duration BETWEEN_READS = Duration.ofSeconds(5);
@@ -69,7 +71,9 @@ public record CheckWaits(Catalog catalog, Peers peers, QueueRelay queue, Clock c
     }
     JobClaim claim = check.claim();
     JobProgress progress =
-        queue.view(check.id()).map(QueueView::progress).orElse(JobProgress.QUEUED);
+        own.progress(check.id())
+            .or(() -> queue.view(check.id()).map(QueueView::progress))
+            .orElse(JobProgress.QUEUED);
     boolean idle = progress.question() < 0 && claim.isSetAside();
     return idle ? new JobProgress(-1, RetryPolicy.describe(claim)) : progress;
   }

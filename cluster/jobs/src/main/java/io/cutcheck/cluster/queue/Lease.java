@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.queue;
 
-import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.jobs.HeldJob.Phase;
 import io.cutcheck.cluster.jobs.JobProgress;
 
@@ -9,6 +8,11 @@ final class Lease {
   static final long UNSENT = Long.MAX_VALUE;
 
   private static final int COMPUTING = 2;
+
+  /**
+   * A core takes eleven large jobs whose clients wait, since each is validated before any goes on.
+   */
+  private static final int MOST_ROOM_IF_AWAITED = Ticket.A_CORE / 5;
 
   final OpenJob job;
   final Taker taker;
@@ -45,7 +49,14 @@ final class Lease {
 
   /** How much of the room for its origin it takes. Long jobs keep no others out. */
   int room() {
-    return isLong() ? 0 : ticket.origin() == JobOrigin.AD_HOC ? 1 : load();
+    if (isLong()) {
+      return 0;
+    }
+    return switch (ticket.origin()) {
+      case AD_HOC -> 1;
+      case AWAITED -> Math.min(load(), MOST_ROOM_IF_AWAITED);
+      case UPLOAD, BACKGROUND -> load();
+    };
   }
 
   private boolean isLong() {

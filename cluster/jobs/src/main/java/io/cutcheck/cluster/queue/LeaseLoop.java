@@ -147,7 +147,7 @@ public final class LeaseLoop {
             settled,
             new Capacity(
                 capacity.kind(),
-                holder.hasStopped() ? 0 : capacity.cores(),
+                holder.hasStopped() || WithheldJobs.now() ? 0 : capacity.cores(),
                 capacity.memoryBytes(),
                 isSlow(held) || capacity.slow()),
             held,
@@ -176,7 +176,10 @@ public final class LeaseLoop {
               .multipliedBy(Math.min(1 + failures.get(), MOST_GRACES));
       Grant grant = queue.exchange(call, grace.plusMillis(call.waitMillis()));
       grant.ended().forEach(job -> holder.end(job.check(), job.since()));
-      grant.begin().forEach(leased -> holder.accept(leased.job(), leased.inDoubt()));
+      grant.wantedBack().forEach(holder::giveBack);
+      if (!WithheldJobs.now()) {
+        grant.begin().forEach(leased -> holder.accept(leased.job(), leased.inDoubt()));
+      }
       Optional.ofNullable(grant.help()).ifPresent(searches::help);
       everyMillis = grant.everyMillis();
       lastAnswered = Math.max(lastAnswered, call.number());

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.jobs.RetryPolicy;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -104,6 +105,12 @@ final class LeaseQueue {
 
   boolean isHearing() {
     return now < hearsUntilNanos;
+  }
+
+  /** Whether a machine that has yet to find this leader may be at work on it. */
+  boolean mayBeUnheard(CheckId check) {
+    return now < LONGEST_HEARING_NANOS + quietNanos()
+        && find(check).filter(it -> it.claim().since() > startPosition).isEmpty();
   }
 
   Duration period() {
@@ -213,13 +220,14 @@ final class LeaseQueue {
       hearsUntilNanos = Math.min(now + quietNanos(), LONGEST_HEARING_NANOS + quietNanos());
     }
     taker.lastCall = call.number();
-    taker.silentAtNanos = now + period().multipliedBy(2).plusMillis(call.waitMillis()).toNanos();
+    taker.silentAtNanos = now + QueuePace.silence(period(), call.waitMillis()).toNanos();
     taker.smallJobMillis = call.smallJobMillis();
     taker.needs = call.searches();
     if (call.searches().helping() != null) {
       taker.restsUntilNanos = now;
     }
     taker.ended.clear();
+    taker.wantedBack.clear();
     takers.change(taker, () -> taker.capacity = call.capacity());
     var missing = new LinkedHashMap<>(taker.leases);
     for (HeldJob held : call.held()) {
@@ -306,18 +314,29 @@ final class LeaseQueue {
     justHeard.forEach(this::offerMisfits);
     justHeard.clear();
     lines.forEach(this::assign);
+    var spokenFor = new HashSet<Taker>();
     for (Ticket next = lagging.isEmpty() ? null : lagging.first();
-        next != null && takers.idle().findAny().isPresent();
+        next != null && takers.idle().anyMatch(it -> !spokenFor.contains(it));
         next = lagging.higher(next)) {
       OpenJob job = jobs.get(next.check());
-      takers.idle().filter(it -> suits(it, job)).findFirst().ifPresent(it -> rescue(job, it));
+      takers
+          .idle()
+          .filter(it -> !spokenFor.contains(it) && suits(it, job))
+          .findFirst()
+          .ifPresent(it -> rescue(job, it, spokenFor));
     }
   }
 
-  /** A machine that has yet to compute the job is told at once to leave it. */
-  private void rescue(OpenJob job, Taker idle) {
+  /** A job that waits is asked back first, so that it is not begun twice, unless that is slow. */
+  private void rescue(OpenJob job, Taker idle, Set<Taker> spokenFor) {
     Lease old = job.leases.getFirst();
-    if (old.phase == Phase.STUCK || old.phase == Phase.PAUSED) {
+    if (old.phase == Phase.STUCK && !old.taker.capacity.slow()) {
+      spokenFor.add(idle);
+      if (!old.taker.wantedBack.contains(job.ticket.check())) {
+        old.taker.wantedBack.add(job.ticket.check());
+        withNews.add(old.taker);
+      }
+    } else if (old.phase == Phase.STUCK || old.phase == Phase.PAUSED) {
       grant(job, idle);
       revoke(old);
     } else if (!takers.areManySlow()) {
@@ -394,7 +413,9 @@ final class LeaseQueue {
     Lease lease = attach(job, taker);
     lease.inDoubt = inDoubt;
     taker.unsent.add(lease);
-    taker.silentAtNanos = Math.min(taker.silentAtNanos, now + period().multipliedBy(3).toNanos());
+    taker.silentAtNanos =
+        Math.min(
+            taker.silentAtNanos, now + QueuePace.silence(period(), period().toMillis()).toNanos());
     withNews.add(taker);
     if (job.ticket.origin() == JobOrigin.AD_HOC) {
       lastAsked.putLast(job.ticket.check().runId(), taker.name);

@@ -6,12 +6,14 @@ import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.HeldJob;
+import io.cutcheck.cluster.jobs.JobProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -98,14 +100,18 @@ final class QueueDesk {
 
   private QueueView viewNow(CheckId job) {
     if (job != null) {
-      return queue
-          .leaseOf(job)
-          .map(lease -> new QueueView(0, 0, lease.taker.name, lease.progress))
-          .orElse(new QueueView(0, 0, null, null));
+      Optional<Lease> lease = queue.leaseOf(job);
+      JobProgress progress = lease.map(it -> it.progress).orElse(null);
+      return new QueueView(
+          0,
+          0,
+          lease.map(it -> it.taker.name).orElse(null),
+          progress,
+          progress == null && queue.mayBeUnheard(job));
     }
     Takers all = queue.takers();
     int workers = (int) all.all().stream().filter(it -> !it.capacity.isNode()).count();
-    return new QueueView(workers, all.cores(false), null, null);
+    return new QueueView(workers, all.cores(false), null, null, false);
   }
 
   /**
@@ -166,7 +172,7 @@ final class QueueDesk {
               it ->
                   clock.hasElapsed(Duration.ofMillis(it.call.waitMillis()).minus(TICK), it.atNanos))
           .toList()
-          .forEach(it -> answer(parked.remove(it.call.worker()), List.of(), List.of(), null));
+          .forEach(it -> answerNothing(parked.remove(it.call.worker())));
     }
     for (Runnable viewer; (viewer = viewers.poll()) != null; ) {
       viewer.run();
@@ -191,7 +197,7 @@ final class QueueDesk {
       Pending outdated =
           queue.hear(pending.call) ? parked.put(pending.call.worker(), pending) : pending;
       if (outdated != null) {
-        answer(outdated, List.of(), List.of(), null);
+        answerNothing(outdated);
       }
     }
   }
@@ -219,7 +225,13 @@ final class QueueDesk {
                   .orElse(null)
               : null;
       taker.offer = null;
-      answer(pending, begin, List.copyOf(taker.ended), help);
+      pending.reply.accept(
+          new Grant(
+              begin,
+              List.copyOf(taker.ended),
+              List.copyOf(taker.wantedBack),
+              help,
+              queue.period().toMillis()));
     }
   }
 
@@ -232,8 +244,8 @@ final class QueueDesk {
         Stream.ofNullable(taker.offer).map(SearchNeeds.Wanted::job));
   }
 
-  private void answer(
-      Pending pending, List<Grant.Leased> begin, List<HeldJob> ended, Grant.Help help) {
-    pending.reply.accept(new Grant(begin, ended, help, queue.period().toMillis()));
+  private void answerNothing(Pending pending) {
+    pending.reply.accept(
+        new Grant(List.of(), List.of(), List.of(), null, queue.period().toMillis()));
   }
 }

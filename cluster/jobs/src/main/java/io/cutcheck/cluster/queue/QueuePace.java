@@ -15,6 +15,9 @@ public final class QueuePace {
   private static final long TAKERS_LONGEST_MILLIS = 2000;
   private static final long LEAST_POLL_MILLIS = 2500;
 
+  /** With that, a machine of a small cluster keeps its jobs through any pause of 1.5 s. */
+  private static final long PAUSE_BORNE_MILLIS = 600;
+
   /** A poll that took longer would have its peer knocked on. */
   private static final long POLL_MILLIS_A_MEMBER = 9;
 
@@ -35,11 +38,16 @@ public final class QueuePace {
     return Duration.ofMillis(MILLIS_A_MEMBER * members + KEEPERS_LONGEST_MILLIS);
   }
 
-  /** How often a busy machine calls. It loses its leases after three times as long. */
+  /** How often a busy machine calls. */
   static Duration period(int members, int takers) {
     long forTakers =
         Math.clamp(MILLIS_A_TAKER * takers, LEAST_PERIOD_MILLIS, TAKERS_LONGEST_MILLIS);
     return Duration.ofMillis(Math.max(forTakers, oneWay(members).toMillis() * 3 / 2));
+  }
+
+  /** After a call that may wait so long, a machine that has made no other loses its leases. */
+  static Duration silence(Duration period, long waitMillis) {
+    return period.multipliedBy(2).plusMillis(waitMillis + PAUSE_BORNE_MILLIS);
   }
 
   /** For how long a request waits for answers. */

@@ -34,6 +34,7 @@ public final class QueueRelay implements WorkQueue {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration GATHERING = Duration.ofMillis(3);
   private static final Duration FOR_A_VIEW = Duration.ofSeconds(1);
+  private static final Duration FOR_A_LEADER = Duration.ofSeconds(8);
   private static final int MOST_BYTES = 64 << 20;
   private static final int MOST_HOPS = 3;
 
@@ -139,11 +140,25 @@ public final class QueueRelay implements WorkQueue {
 
   /** How many are calling the leader, or zero if that does not answer. */
   public int workers() {
-    return view(null).map(QueueView::workers).orElse(0);
+    return ask(null).map(QueueView::workers).orElse(0);
   }
 
-  /** Who has that job. Empty if no leader answers. */
+  /** Who has that job. It outlasts a change of leader, and is empty if none answers after that. */
   public Optional<QueueView> view(CheckId job) {
+    Optional<QueueView> view = ask(job);
+    try {
+      for (long start = clock.nanoTime();
+          view.map(QueueView::isEarly).orElse(true) && !clock.hasElapsed(FOR_A_LEADER, start); ) {
+        clock.sleep(LOOK_EVERY);
+        view = ask(job);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return view;
+  }
+
+  private Optional<QueueView> ask(CheckId job) {
     try {
       return Optional.of(answer(new ViewRequest(job, 0)));
     } catch (IOException e) {

@@ -30,6 +30,7 @@ final class Taker {
   final List<Lease> unsent = new ArrayList<>();
 
   final List<HeldJob> ended = new ArrayList<>();
+  final List<CheckId> wantedBack = new ArrayList<>();
   private final int[] room = new int[JobOrigin.values().length];
   Capacity capacity;
   SearchNeeds needs = SearchNeeds.NONE;

@@ -68,7 +68,7 @@ final class AdmissionController {
   }
 
   /** Whether it could be admitted if all work that is not protected were gone. */
-  private boolean fitsBesideProtected(Permit waiter) {
+  boolean fitsBesideProtected(Permit waiter) {
     long wanted = waiter.memory == Permit.ALL_MEMORY ? 1 : waiter.memory;
     long fixed = memoryOf(Permit::isProtected);
     if (fixed == 0 || waiter.workClass == WorkClass.SPARE) {

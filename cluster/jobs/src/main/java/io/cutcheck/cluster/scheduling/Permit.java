@@ -35,7 +35,8 @@ public final class Permit implements SafePoint, AutoCloseable {
   final ServiceHistory history;
   final Protection protection;
   final long requestedAtNanos;
-  final boolean acknowledges;
+
+  volatile boolean acknowledges;
   volatile WorkClass workClass;
   volatile long memory;
   volatile TimeLimits limits = TimeLimits.NONE;
@@ -150,6 +151,13 @@ public final class Permit implements SafePoint, AutoCloseable {
   /** Whether an upload's acknowledgement waits for this work. */
   public boolean acknowledges() {
     return acknowledges;
+  }
+
+  /** From now on it is a first check like any other. */
+  public void hasAcknowledged() {
+    if (acknowledges) {
+      scheduler.update(() -> acknowledges = false);
+    }
   }
 
   boolean isSmall() {

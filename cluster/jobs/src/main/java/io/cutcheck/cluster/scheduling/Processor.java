@@ -28,4 +28,7 @@ public interface Processor {
 
   /** How much computing this process has really been given so far. */
   Duration timeGiven();
+
+  /** How much of each core has so far gone to all else in this process, such as copying files. */
+  Duration timeServing();
 }

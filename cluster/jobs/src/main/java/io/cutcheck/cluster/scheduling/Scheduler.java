@@ -48,6 +48,7 @@ public final class Scheduler {
   private final ReadersAllowance readersAllowance = new ReadersAllowance();
   private final AdmissionController admission;
   private final CoreAllocator allocator;
+  private final WorkShare share;
   private volatile long decidedAtNanos;
   private long chargedAtNanos;
   private double recentUse;
@@ -62,6 +63,7 @@ public final class Scheduler {
     this.allocator = new CoreAllocator(cores, permits, boost);
     this.decidedAtNanos = clock.nanoTime();
     this.chargedAtNanos = decidedAtNanos;
+    this.share = new WorkShare(processor, decidedAtNanos);
   }
 
   public int cores() {
@@ -118,7 +120,17 @@ public final class Scheduler {
    * within that it goes before all checks, and pauses those that have begun.
    */
   public Permit requestToAcknowledge(long memory, long cost) {
-    return add(WorkClass.UPLOAD, new ServiceHistory(clock.nanoTime()), memory, true, isSmall(cost));
+    return requestToAcknowledge(new ServiceHistory(clock.nanoTime()), memory, cost);
+  }
+
+  /** The same for a job, which goes on as a first check. */
+  public Permit requestToAcknowledge(ServiceHistory history, long memory, long cost) {
+    return add(WorkClass.UPLOAD, history, memory, true, isSmall(cost));
+  }
+
+  /** Whether it could be admitted if all work that is not protected were gone. */
+  public synchronized boolean fitsBesideProtected(Permit waiter) {
+    return admission.fitsBesideProtected(waiter);
   }
 
   private Permit add(
@@ -267,13 +279,14 @@ public final class Scheduler {
         permits.stream().filter(p -> p.running && p.workClass != WorkClass.SPARE).count();
     double use = Math.min(1, (double) running / cores);
     recentUse = use + (recentUse - use) * Math.exp(-nanos / USE_MEMORY_NANOS);
+    long computed = (long) (nanos * share.at(now));
     for (Permit permit : permits) {
       if (permit.running) {
         allocator.charge(permit.workClass, nanos);
         boost.charge(permit.workClass, nanos);
         permit.history.charge(nanos, now);
         permit.protection.charge(nanos);
-        permit.questionNanos = permit.questionNanos + nanos;
+        permit.questionNanos = permit.questionNanos + computed;
         if (permit.questionNanos >= permit.limits.shortPhase().toNanos()) {
           boost.penalize(permit.workClass);
           permit.workClass = WorkClass.LONG;

@@ -8,11 +8,14 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -29,6 +32,10 @@ final class SystemProcessor implements Processor {
   private static final OperatingSystemMXBean SYSTEM_BEAN =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final Set<Long> workers = ConcurrentHashMap.newKeySet();
+  private final AtomicLong endedWorkersNanos = new AtomicLong();
   private final HeapBrake brake = new HeapBrake();
 
   /**
@@ -48,10 +55,10 @@ final class SystemProcessor implements Processor {
 
   @Override
   public void start(Runnable work, int niceness) {
-    pools.computeIfAbsent(niceness - favour, SystemProcessor::newPool).execute(work);
+    pools.computeIfAbsent(niceness - favour, this::newPool).execute(work);
   }
 
-  private static Executor newPool(int niceness) {
+  private Executor newPool(int niceness) {
     return Executors.newCachedThreadPool(
         loop ->
             Thread.ofPlatform()
@@ -61,19 +68,25 @@ final class SystemProcessor implements Processor {
                 .unstarted(
                     () -> {
                       lowerPriority(niceness);
-                      loop.run();
+                      workers.add(Thread.currentThread().threadId());
+                      try {
+                        loop.run();
+                      } finally {
+                        workers.remove(Thread.currentThread().threadId());
+                        endedWorkersNanos.addAndGet(THREADS.getCurrentThreadCpuTime());
+                      }
                     }));
   }
 
   @Override
   public SafePoint safePoint(Permit permit) {
     // An upload's reader has a reserve of its own, and knows what to make of its loss.
-    return permit.acknowledges
-        ? permit
-        : () -> {
-          permit.reach();
-          brake.requireRoom();
-        };
+    return () -> {
+      permit.reach();
+      if (!permit.acknowledges) {
+        brake.requireRoom();
+      }
+    };
   }
 
   /** Its MiB. */
@@ -85,6 +98,15 @@ final class SystemProcessor implements Processor {
   @Override
   public Duration timeGiven() {
     return Duration.ofNanos(SYSTEM_BEAN.getProcessCpuTime());
+  }
+
+  @Override
+  public Duration timeServing() {
+    long working =
+        workers.stream().mapToLong(id -> Math.max(0, THREADS.getThreadCpuTime(id))).sum();
+    return timeGiven()
+        .minusNanos(working + endedWorkersNanos.get())
+        .dividedBy(Runtime.getRuntime().availableProcessors());
   }
 
   private static void lowerPriority(int niceness) {

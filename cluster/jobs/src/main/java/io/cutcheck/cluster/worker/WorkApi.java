@@ -7,12 +7,12 @@ import java.util.List;
 
 /** The calls that workers make to nodes. They are no part of the public API. */
 public final class WorkApi {
-  public static final String CALL = "/work/call";
-  public static final String LOGS = "/work/logs";
-  public static final String REPORT = "/work/report";
-  public static final String CATALOG = "/work/catalog";
-  public static final String SEARCH = "/work/search";
-  public static final String CHECKPOINT = "/work/checkpoints/";
+  public static final String CALL = "/worker/call";
+  public static final String LOGS = "/worker/logs";
+  public static final String REPORT = "/worker/report";
+  public static final String CATALOG = "/worker/catalog";
+  public static final String SEARCH = "/worker/search";
+  public static final String CHECKPOINT = "/worker/checkpoints/";
 
   /** Every call names the worker's engine, and all but the first kind show a job's pass. */
   public static final String ENGINE_HEADER = "Cutcheck-Engine";

@@ -70,14 +70,14 @@ class JobHistoriesTest {
 
           for (int pause = 0; pause < 10; pause++) {
             cluster.node(owner).pause();
-            cluster.clock().sleep(Duration.ofMillis(800));
+            cluster.clock().sleep(Duration.ofMillis(1500));
             cluster.node(owner).resume();
             cluster.clock().sleep(Duration.ofMillis(500));
           }
           assertThat(farm.holdersOf(id)).containsExactly(owner);
 
           cluster.node(owner).pause();
-          cluster.clock().sleep(Duration.ofSeconds(2));
+          cluster.clock().sleep(Duration.ofMillis(2500));
           assertThat(farm.holdersOf(id)).hasSize(1).doesNotContain(owner);
         });
   }

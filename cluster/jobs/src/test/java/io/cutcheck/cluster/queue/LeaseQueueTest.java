@@ -12,8 +12,10 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.jobs.HeldJob;
 import io.cutcheck.cluster.queue.SimulatedFarm.Done;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -52,6 +54,25 @@ class LeaseQueueTest {
     var held = new HeldJob(job.check(), 1, HeldJob.Phase.RUNNING, null);
     queue.hear(new WorkCall("w", 1, 4, 3, capacity, List.of(held), SearchNeeds.NONE, 0, 0));
     assertThat(queue.takeNews().getFirst().ended).containsExactly(held);
+  }
+
+  @Test
+  void theJobsOfABatchAreGrantedOldestFirst() {
+    var queue = new LeaseQueue(0, () -> 1);
+    var byAge = new ArrayList<Ticket>();
+    for (int block = 1; block <= 200; block++) {
+      var claim = new JobClaim(JobOrigin.UPLOAD, "night", 0, null, 0, block);
+      var id = new CheckId(1000 - block, "r" + block, "suite@v1");
+      byAge.add(new Ticket(id, claim, block % 3 == 0 ? Ticket.A_CORE : 1, 1, 1, List.of()));
+    }
+    byAge.reversed().forEach(queue::add);
+    var capacity = new Capacity(Capacity.Kind.WORKER, 1, 1, false);
+    for (int worker = 0; worker < byAge.size(); worker++) {
+      queue.hear(new WorkCall("w" + worker, 1, 1, 0, capacity, List.of(), SearchNeeds.NONE, 0, 0));
+      queue.assign();
+    }
+    assertThat(byAge.stream().map(job -> queue.leaseOf(job.check()).orElseThrow().number).toList())
+        .isSorted();
   }
 
   @Test
@@ -122,7 +143,12 @@ class LeaseQueueTest {
           System.out.printf(
               "%d times capacity, jobs of %s s: %.3f is used%n", times, seconds, used);
           assertThat(used).isGreaterThan(0.95);
-          assertThat(farm.finished).doesNotHaveDuplicates();
+          assertThat(farm.begun).doesNotHaveDuplicates();
+          // Jobs are granted oldest first, and a machine fetches only a few ahead.
+          List<Long> order = farm.begun.stream().map(CheckId::runId).toList();
+          List<Long> byAge = order.stream().sorted().toList();
+          assertThat(IntStream.range(0, order.size()))
+              .allMatch(at -> Math.abs(byAge.indexOf(order.get(at)) - at) < 6 * WORKERS);
         });
   }
 
@@ -171,13 +197,13 @@ class LeaseQueueTest {
             farm.send("night", 1);
           }
           farm.finish();
-          farm.finished.clear();
+          farm.begun.clear();
           farm.send("night", 100);
           farm.offer(speed * WORKERS / 2, costs(cluster, 1), 30);
           farm.replaceLeader();
           farm.finish();
 
-          assertThat(farm.finished).isNotEmpty().doesNotHaveDuplicates();
+          assertThat(farm.begun).isNotEmpty().doesNotHaveDuplicates();
         });
   }
 
@@ -190,12 +216,15 @@ class LeaseQueueTest {
           for (int i = 0; i < 500; i++) {
             farm.send("b" + i % 3, costs(cluster, 2).getAsDouble());
           }
+          int cutShort = 0;
           for (int i = 0; i < WORKERS; i++) {
             farm.sleep(3);
+            cutShort += farm.workers.get("w" + i).begun();
             cluster.node("w" + i).kill();
             farm.start("next" + i);
           }
           for (int i = 0; i < WORKERS; i++) {
+            cutShort += farm.workers.get("next" + i).begun();
             cluster.node("next" + i).kill();
           }
           farm.sleep(600);
@@ -204,6 +233,8 @@ class LeaseQueueTest {
 
           assertThat(farm.done).hasSize(500);
           assertThat(farm.finished.size()).isEqualTo(500);
+          assertThat(cutShort).isPositive();
+          assertThat(farm.begun).hasSize(500 + cutShort);
         });
   }
 
@@ -226,7 +257,7 @@ class LeaseQueueTest {
           double times = (small.getLast().doneAt() - 30) / (2000 * 0.5 / WORKERS);
           System.out.printf("a pull request takes %.2f times as long as alone%n", times);
           assertThat(small).hasSize(2000);
-          assertThat(times).isBetween(1.0, 2.2);
+          assertThat(times).isBetween(1.9, 2.2);
         });
   }
 }

@@ -46,6 +46,11 @@ final class ModelWorker implements JobHolder, SearchSharing {
     clock = tasks.clock();
   }
 
+  /** How many of its jobs it has begun. */
+  int begun() {
+    return (int) held.values().stream().filter(job -> job.begun).count();
+  }
+
   /** It finds out as the real one does, by working for a while. */
   boolean isSlow() {
     return slow;
@@ -76,6 +81,7 @@ final class ModelWorker implements JobHolder, SearchSharing {
     job.sinceNanos = clock.nanoTime();
     job.left = farm.secondsOf(record.id());
     held.putIfAbsent(record.id(), job);
+
     arrived.release();
   }
 
@@ -83,6 +89,14 @@ final class ModelWorker implements JobHolder, SearchSharing {
   public void end(CheckId id, long since) {
     if (held.containsKey(id) && held.get(id).job.claim().since() == since) {
       held.remove(id);
+    }
+  }
+
+  @Override
+  public void giveBack(CheckId id) {
+    if (held.containsKey(id) && !held.get(id).begun) {
+      held.remove(id);
+      listener.run();
     }
   }
 
@@ -124,7 +138,10 @@ final class ModelWorker implements JobHolder, SearchSharing {
             .min(
                 Comparator.comparing(it -> smallFirst != (it.job.run().facts().memoryBytes() == 1)))
             .orElseThrow();
-    job.begun = true;
+    if (!job.begun) {
+      farm.begun.add(job.job.id());
+      job.begun = true;
+    }
     double step = Math.min(job.left, speed * SLICE.toMillis() / 1000);
     clock.sleep(Duration.ofNanos(1 + (long) (step / speed * 1e9)));
     job.left -= step;

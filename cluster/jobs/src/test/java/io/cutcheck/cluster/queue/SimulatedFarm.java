@@ -43,6 +43,9 @@ final class SimulatedFarm {
   /** A job is here for each time that it was done in full. */
   final List<CheckId> finished = new ArrayList<>();
 
+  /** The same for each time that a machine began it. */
+  final List<CheckId> begun = new ArrayList<>();
+
   final RowFixtures rows;
   private final SimulatedCluster cluster;
   private final Clock clock;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class SearchBoardTest {
           cluster.clock().sleep(Duration.ofMillis(10));
           var helping = new TreeSet<Long>();
           var damaged = new AtomicInteger();
+          var asking = new AtomicBoolean(true);
           for (long helper = cluster.random().nextInt(6); helper >= 0; helper--) {
             long id = helper;
             helping.add(id);
@@ -57,6 +59,9 @@ class SearchBoardTest {
                       for (long unit = 0;
                           helping.contains(id);
                           cluster.clock().sleep(Duration.ofMillis(100))) {
+                        if (!asking.get()) {
+                          continue;
+                        }
                         try {
                           SearchHost.Reply reply =
                               board.send(
@@ -88,12 +93,17 @@ class SearchBoardTest {
                               SearchHost.Kind.JOIN, "s", new CheckId(2, "other", "suite@v1")))
                       .invitation())
               .isNull();
-          helpers.dismiss();
-          cluster.clock().sleep(Duration.ofSeconds(2));
-          assertThat(helping).isEmpty();
+          asking.set(false);
+          cluster.clock().sleep(Duration.ofSeconds(1));
           for (PendingUnits.Entry entry : entries) {
             assertThat(entry.outcome()).isEmpty();
+            assertThat(units.poll()).as("it was given back").contains(entry);
           }
+          asking.set(true);
+          helpers.dismiss();
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          assertThat(helping).isEmpty();
+          assertThat(entries).allMatch(entry -> entry.outcome().isEmpty());
         });
   }
 

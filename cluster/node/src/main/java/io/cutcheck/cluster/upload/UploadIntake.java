@@ -180,7 +180,10 @@ public final class UploadIntake {
       return stored;
     }
     long start = stages.now();
-    ValidationWaits.State state = alone.waits().await(stored.run());
+    ValidationWaits.State state =
+        stored.kind() == UploadReceipt.Kind.CREATED
+            ? alone.waits().awaitOwn(stored.run())
+            : alone.waits().await(stored.run());
     stages.end(Stage.WAITING_TO_VALIDATE, start);
     if (state.run() == null && state.problems() == null) {
       throw new Unavailable(upload.request().run() + " has gone during the upload");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.AwaitValidation;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
@@ -88,6 +89,15 @@ public final class ValidationWaits {
     }
   }
 
+  record IsBehind(String name, long id) implements Query<Boolean> {
+    @Override
+    public Boolean read(Rows rows) {
+      return RunTable.find(rows, name, id)
+          .filter(run -> AwaitValidation.isDue(rows, run))
+          .isPresent();
+    }
+  }
+
   private final Catalog catalog;
   private final Clock clock;
   private volatile boolean leaving;
@@ -104,6 +114,14 @@ public final class ValidationWaits {
 
   /** For an upload, within its client's patience. The run is validated, or else has gone. */
   State await(RunRow run) throws Unavailable, InterruptedException {
+    if (catalog.readRecent(new IsBehind(run.name(), run.id()))) {
+      catalog.execute(new AwaitValidation(run.name(), run.id()));
+    }
+    return awaitOwn(run);
+  }
+
+  /** The same for the upload that has just made the run, whose job goes first already. */
+  State awaitOwn(RunRow run) throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
     State state = await(run, WaitingClient.patienceLeft(), WaitingClient::hasGone);
     WaitingClient.hasWaited(clock.since(start));

@@ -87,6 +87,11 @@ final class SimulatedProcessor implements Processor {
     return Duration.ofNanos(givenNanos + copiedNanos);
   }
 
+  @Override
+  public Duration timeServing() {
+    return Duration.ofNanos(copiedNanos - Math.max(0, copyingUntilNanos - clock.nanoTime()));
+  }
+
   /** From now on its process gets only this share of the core. */
   void throttle(double part) {
     share = part;

@@ -224,7 +224,7 @@ final class ReplicatedStore implements RunStore {
         peers.live(row.replicas()),
         view.layout()::isSpannedBy,
         null,
-        false,
+        () -> false,
         new ArrayList<>());
   }
 

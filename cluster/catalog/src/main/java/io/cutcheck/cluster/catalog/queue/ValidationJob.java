@@ -24,6 +24,13 @@ public final class ValidationJob {
     return NAME.equals(job.name());
   }
 
+  /** That of a new run's first job. A client that was not told 202 waits for it. */
+  public static JobOrigin originOf(RunRow run) {
+    return run.isValidated() || run.facts().unvalidated().acknowledged()
+        ? JobOrigin.UPLOAD
+        : JobOrigin.AWAITED;
+  }
+
   public static void ensure(Transaction tx, RunRow run) {
     if (run.isValidated()
         || run.isLost()
@@ -36,7 +43,7 @@ public final class ValidationJob {
         new CheckRow(
             new CheckId(run.id(), run.name(), NAME),
             QUESTION,
-            JobClaim.of(JobOrigin.UPLOAD),
+            JobClaim.of(originOf(run)),
             null,
             Findings.none(1),
             Setting.initially(false),

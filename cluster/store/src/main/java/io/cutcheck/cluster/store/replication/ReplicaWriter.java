@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -182,7 +183,7 @@ public final class ReplicaWriter {
       if (isTrace) {
         CrashPoint.UPLOAD_KEPT.reach();
       }
-      boolean isCrowded = isTrace && !small && largeUploads.get() > LARGE_UPLOADS_AT_ONCE;
+      BooleanSupplier isCrowded = () -> isTrace && !small && largeUploads.get() > 1;
       List<String> replicas;
       try {
         replicas =

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -38,7 +39,7 @@ public record Replicator(
    */
   private static final long SLOW_BYTES_A_MILLISECOND = 30_000;
 
-  private static final int CROWDED_PATIENCE = 4;
+  private static final int CROWDED_PATIENCE = 8;
 
   private record Answer(Member node, Held held, Throwable failure) {}
 
@@ -57,7 +58,7 @@ public record Replicator(
       List<Member> nodes,
       Predicate<List<Member>> areApart,
       Future<?> ownCopy,
-      boolean isCrowded,
+      BooleanSupplier isCrowded,
       Collection<String> touched)
       throws IOException, InterruptedException {
     int wanted = terms.copies();
@@ -70,10 +71,7 @@ public record Replicator(
     var pending = new ArrayList<Member>();
     var failures = new ArrayList<String>();
     boolean slow = false;
-    Duration patience =
-        HEDGE_AFTER
-            .plusMillis(request.blob().bytes() / SLOW_BYTES_A_MILLISECOND)
-            .multipliedBy(isCrowded ? CROWDED_PATIENCE : 1);
+    Duration patience = HEDGE_AFTER.plusMillis(request.blob().bytes() / SLOW_BYTES_A_MILLISECOND);
     while (true) {
       var asked = new ArrayList<>(confirmed);
       asked.addAll(pending);
@@ -112,6 +110,9 @@ public record Replicator(
         throw new Unavailable("the node is stopping");
       }
       Answer answer = tasks.clock().await(patience, answers::poll);
+      if (answer == null && isCrowded.getAsBoolean()) {
+        answer = tasks.clock().await(patience.multipliedBy(CROWDED_PATIENCE - 1), answers::poll);
+      }
       slow = answer == null;
       if (answer != null) {
         pending.remove(answer.node());
