@@ -196,12 +196,14 @@ public final class JobDispatcher implements JobHolder {
     job.learnFrom(record.claim());
     Suite suite = suites.of(record);
     boolean alone = RetryPolicy.runsAlone(record.claim()) && workClass != WorkClass.LONG;
-    long memory =
-        alone ? Permit.ALL_MEMORY : memoryFor(job, record.run(), suite) + suites.heapOf(record);
+    long memory = memoryFor(job, record.run(), suite) + suites.heapOf(record);
     Permit permit =
         record.isAwaited() && !alone
             ? scheduler.requestToAcknowledge(job.history(), memory, job.cost())
-            : scheduler.request(workClass, job.history(), memory, job.cost());
+            : scheduler.request(workClass, job.history(), alone ? Permit.ALL_MEMORY : memory, job.cost());
+    if (alone && record.run().isValidated()) {
+      permit.mayShrinkTo(memory);
+    }
     queue.passedOn(line);
     if (!awaitAdmission(job, line, permit, changesSeen)) {
       if (permit.acknowledges()) {

@@ -105,7 +105,9 @@ final class AdmissionController {
       } else if (wanted > Math.max(0, budget + overdraft(permit) - memoryOf(Permit::isProtected))) {
         // Nothing that is held back or preempted would make room.
         rivals = p -> p.workClass == WorkClass.LONG;
-      } else if (!leavesUploadsTheirShare(permit, wanted)) {
+      } else if (!leavesUploadsTheirShare(permit, wanted)
+          // It would have all the memory once long work had gone, so that may as well stay.
+          && !(isOverdue && permit.memory == Permit.ALL_MEMORY && holdsOnlyLongWork())) {
         preemptFor(permit, isOverdue);
         rivals = p -> p.workClass != WorkClass.UPLOAD;
       } else if (wanted > Math.max(0, freeMemory() + overdraft(permit))) {
@@ -262,7 +264,7 @@ final class AdmissionController {
                 admitted(p -> p.workClass == WorkClass.LONG && !p.isProtected())
                     .filter(p -> forces || p.givesWayTo(waiter))
                     .min(BY_LOSS))
-        .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
+.ifPresent(Permit::makeRoom);
   }
 
   /**
@@ -279,6 +281,10 @@ final class AdmissionController {
                   .thenComparingLong(p -> p.requestedAtNanos))
           .ifPresent(victim -> victim.requestStop(Permit.Stop.PREEMPTED));
     }
+  }
+
+  private boolean holdsOnlyLongWork() {
+    return memoryOf(p -> p.workClass != WorkClass.LONG) == 0;
   }
 
   private boolean isAnyStopping() {

@@ -39,7 +39,8 @@ public final class Permit implements SafePoint, AutoCloseable {
   volatile boolean acknowledges;
   volatile WorkClass workClass;
   volatile long memory;
-  volatile TimeLimits limits = TimeLimits.NONE;
+  private volatile long leastMemory = ALL_MEMORY;
+volatile TimeLimits limits = TimeLimits.NONE;
   volatile long questionNanos;
   volatile boolean admitted;
   volatile boolean granted;
@@ -228,8 +229,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   }
 
   /**
-   * Whether this is long work that may be stopped, and as many others as there are cores are
-   * favoured over it.
+   * Whether this is long work that may be stopped, and as many others as there are cores would lose more by a move.
    */
   public boolean isOutranked() {
     return !isProtected() && scheduler.isOutranked(this);
@@ -242,6 +242,19 @@ public final class Permit implements SafePoint, AutoCloseable {
   @Override
   public void close() {
     scheduler.remove(this);
+  }
+
+  /** For work that has {@link #ALL_MEMORY} as a precaution. Once it is long, it makes do with this. */
+  public void mayShrinkTo(long bytes) {
+    leastMemory = bytes;
+  }
+
+  void makeRoom() {
+    if (memory > leastMemory) {
+      memory = leastMemory;
+    } else {
+      requestStop(Stop.PREEMPTED);
+    }
   }
 
   void requestStop(Stop reason) {

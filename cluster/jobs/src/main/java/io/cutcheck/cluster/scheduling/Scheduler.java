@@ -207,8 +207,8 @@ public final class Scheduler {
   synchronized boolean isOutranked(Permit permit) {
     return permits.stream()
         .filter(p -> p.workClass == WorkClass.LONG && p.admitted)
-        .sorted(Comparator.comparing(p -> p.history, ServiceHistory.FAVOURED))
-        .skip(cores)
+        .sorted(Comparator.comparingLong(p -> -p.protection.unsavedNanos()))
+.skip(cores)
         .anyMatch(permit::equals);
   }
 
