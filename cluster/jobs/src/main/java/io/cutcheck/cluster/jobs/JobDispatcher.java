@@ -200,7 +200,8 @@ public final class JobDispatcher implements JobHolder {
     Permit permit =
         record.isAwaited() && !alone
             ? scheduler.requestToAcknowledge(job.history(), memory, job.cost())
-            : scheduler.request(workClass, job.history(), alone ? Permit.ALL_MEMORY : memory, job.cost());
+            : scheduler.request(
+                workClass, job.history(), alone ? Permit.ALL_MEMORY : memory, job.cost());
     if (alone && record.run().isValidated()) {
       permit.mayShrinkTo(memory);
     }

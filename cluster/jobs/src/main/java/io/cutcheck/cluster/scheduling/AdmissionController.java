@@ -264,7 +264,7 @@ final class AdmissionController {
                 admitted(p -> p.workClass == WorkClass.LONG && !p.isProtected())
                     .filter(p -> forces || p.givesWayTo(waiter))
                     .min(BY_LOSS))
-.ifPresent(Permit::makeRoom);
+        .ifPresent(Permit::makeRoom);
   }
 
   /**

@@ -40,7 +40,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   volatile WorkClass workClass;
   volatile long memory;
   private volatile long leastMemory = ALL_MEMORY;
-volatile TimeLimits limits = TimeLimits.NONE;
+  volatile TimeLimits limits = TimeLimits.NONE;
   volatile long questionNanos;
   volatile boolean admitted;
   volatile boolean granted;
@@ -229,7 +229,8 @@ volatile TimeLimits limits = TimeLimits.NONE;
   }
 
   /**
-   * Whether this is long work that may be stopped, and as many others as there are cores would lose more by a move.
+   * Whether this is long work that may be stopped, and as many others as there are cores would lose
+   * more by a move.
    */
   public boolean isOutranked() {
     return !isProtected() && scheduler.isOutranked(this);
@@ -244,7 +245,9 @@ volatile TimeLimits limits = TimeLimits.NONE;
     scheduler.remove(this);
   }
 
-  /** For work that has {@link #ALL_MEMORY} as a precaution. Once it is long, it makes do with this. */
+  /**
+   * For work that has {@link #ALL_MEMORY} as a precaution. Once it is long, it makes do with this.
+   */
   public void mayShrinkTo(long bytes) {
     leastMemory = bytes;
   }

@@ -208,7 +208,7 @@ public final class Scheduler {
     return permits.stream()
         .filter(p -> p.workClass == WorkClass.LONG && p.admitted)
         .sorted(Comparator.comparingLong(p -> -p.protection.unsavedNanos()))
-.skip(cores)
+        .skip(cores)
         .anyMatch(permit::equals);
   }
 

@@ -4,7 +4,7 @@ import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS;
 import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS_QUESTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.catalog.check.CheckTable;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
 import io.cutcheck.cluster.simulation.SimulatedCluster;

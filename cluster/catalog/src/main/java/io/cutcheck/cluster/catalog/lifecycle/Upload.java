@@ -218,7 +218,8 @@ public record Upload(StoredFile file, List<RunUpload> runs)
   /** A check that was cancelled after the upload was sent stays so. */
   private CheckRow ask(
       Transaction tx, RunUpload upload, RunRow run, SuiteRow suite, boolean isNew) {
-    Supplier<JobClaim> claim = () -> JobClaim.of(isNew ? ValidationJob.originOf(run) : JobOrigin.BACKGROUND);
+    Supplier<JobClaim> claim =
+        () -> JobClaim.of(isNew ? ValidationJob.originOf(run) : JobOrigin.BACKGROUND);
     CheckRow check = CheckTable.getOrUnasked(tx, run, suite);
     String asker = Objects.requireNonNullElse(upload.batch(), CheckRequesters.THE_RUN);
     if (!upload.call().isBefore(check.wishes().cancelledAt(asker))) {
