@@ -14,13 +14,14 @@ JUnit reads `@ExtendWith` only from a test's own method and its classes, so the 
 
 ## Fix
 
-None yet: the bug is open. It is loud, and never a pass. An annotation on the class or the test avoids it, as the guide says.
-The only other way in is JUnit's automatic detection of extensions. That is the user's setting: a library that turned it on would also start every other extension on the class path.
+The only other way in is JUnit's automatic detection of extensions. Turning that on used to start every other extension on the class path, but since JUnit 5.12 it takes a filter.
+The launcher loads listeners by itself, so `ExtensionRegistration` sets both properties while tests run, unless the user has set the first, or JUnit is older.
+A `junit-platform.properties` in the jar was no way: JUnit reads only one such file, so it would hide the user's or be hidden by it.
 
 ## Test
 
-`open-bugs/junit-annotation-alone-is-not-registered`, which is expected to fail.
+`ExtensionRegistrationTest`, which also has another library's service that must stay unloaded.
 
 ## Cost
 
-None.
+The extension sees every test of a project that has the library, and does nothing for those without the annotation. Before JUnit 5.12 the error stays, and is loud.

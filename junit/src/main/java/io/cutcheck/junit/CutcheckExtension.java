@@ -39,13 +39,19 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 import org.opentest4j.AssertionFailedError;
 import org.opentest4j.TestAbortedException;
 
-/** Implements {@link Cutcheck}: makes a run for each test, and has it checked afterwards. */
-final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
+/**
+ * Implements {@link Cutcheck}: makes a run for each test, and has it checked afterwards. It is
+ * public only so that JUnit can load it as a service.
+ */
+public final class CutcheckExtension implements ParameterResolver, AfterEachCallback {
   private static final Pattern INVOCATION_NUMBER = Pattern.compile("#(\\d+)]");
 
   @Override
   public boolean supportsParameter(ParameterContext parameter, ExtensionContext test) {
-    return parameter.getParameter().getType() == RunLog.class && test.getTestMethod().isPresent();
+    // As a service it sees every test, and another resolver may serve those without the annotation.
+    return parameter.getParameter().getType() == RunLog.class
+        && test.getTestMethod().isPresent()
+        && (test.getTestInstances().isEmpty() || !annotations(test).isEmpty());
   }
 
   @Override
