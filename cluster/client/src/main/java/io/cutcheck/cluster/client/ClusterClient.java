@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -330,7 +331,8 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Founds the cluster, unless it exists. Returns once it serves. */
   public ObjectNode init() throws IOException, InterruptedException {
-    return json(servers.send("POST", "/admin/init", noBody()));
+    long nonce = ThreadLocalRandom.current().nextLong(1, 1L << 53);
+    return json(servers.send("POST", "/admin/init?nonce=" + nonce, noBody()));
   }
 
   /** Replays the archive of a catalog that has stopped, or the backup if no archive is left. */

@@ -259,14 +259,15 @@ public final class CatalogService implements AutoCloseable {
   /**
    * Has the leader found the cluster, unless it exists, and waits a while for it to serve.
    *
-   * @return whether this call has founded it
+   * @param nonce not zero
+   * @return whether this call, or an earlier one with that nonce, has founded it
    * @throws InitRefused if a member or the bucket has another cluster's data, or this one's catalog
    *     has stopped
    */
-  public boolean init() throws IOException, InterruptedException {
+  public boolean init(long nonce) throws IOException, InterruptedException {
     boolean founded;
     try {
-      founded = client.call(LogCall.ASK_INIT, heard.caller());
+      founded = client.call(LogCall.ASK_INIT, new LogCall.Init(heard.caller(), nonce));
     } catch (Unavailable e) {
       throw e.getCause() instanceof NotServing why && why.isLasting()
           ? new InitRefused(why.getMessage())

@@ -56,7 +56,7 @@ final class KeeperEndpoints {
     calls.serve(LogCall.IS_SILENT, this::isSilent);
     calls.serve(LogCall.BACKUP, this::backUp);
     calls.serve(LogCall.ASK_REBUILD, repair -> leader().call(LogCall.REBUILD, repair));
-    calls.serve(LogCall.ASK_INIT, caller -> leader().call(LogCall.INIT, caller));
+    calls.serve(LogCall.ASK_INIT, init -> leader().call(LogCall.INIT, init));
   }
 
   /** Returns once the rows have all that was confirmed before. Null if the cluster is blank. */

@@ -122,9 +122,9 @@ final class LeaderEndpoints {
     throw noLeader();
   }
 
-  private boolean init(LogCall.Caller caller) throws IOException, InterruptedException {
+  private boolean init(LogCall.Init init) throws IOException, InterruptedException {
     if (election.role() instanceof Leader leader) {
-      return leader.init(caller);
+      return leader.init(init);
     }
     throw noLeader();
   }

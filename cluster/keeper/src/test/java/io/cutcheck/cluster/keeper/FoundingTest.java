@@ -54,6 +54,24 @@ class FoundingTest {
         });
   }
 
+  @Test
+  void anInitThatIsRepeatedAtAnyNodeStillSaysThatItHasFoundedTheCluster() {
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          var log = new SimulatedLog(cluster, 4, Home.DISKS, Set.of());
+          log.startAll();
+          cluster.clock().sleep(Duration.ofMinutes(1));
+          assertThat(log.init("n0", 77)).isTrue();
+          log.kill(log.arbiter.leader().orElseThrow());
+          log.startAll();
+          log.awaitWhole();
+
+          assertThat(log.init("n3", 77)).isTrue();
+          assertThat(log.init("n3", 78)).isFalse();
+        });
+  }
+
   private static Void backUp(SimulatedLog log, String node) throws Exception {
     return log.cluster
         .node(node)

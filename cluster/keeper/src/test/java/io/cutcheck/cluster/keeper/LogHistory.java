@@ -80,7 +80,7 @@ final class LogHistory implements SimulatedCluster.Scenario {
       String node = log.anyOf(log.nodes);
       CatalogService service = log.service(node);
       if (!cluster.node(node).isKilled()) {
-        cluster.node(node).tasks().once("init", service::init);
+        cluster.node(node).tasks().once("init", () -> service.init(1));
       }
       cluster.clock().sleep(Duration.ofMillis(500));
     }

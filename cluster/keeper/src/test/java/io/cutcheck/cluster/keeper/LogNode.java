@@ -84,7 +84,7 @@ final class LogNode {
             call ->
                 catalog.execute(
                     new Ledger.Append(call.name("name"), (int) call.number("ballast", 0)))));
-    endpoints.add(PeerEndpoint.get("/test/init", _ -> service.init()));
+    endpoints.add(PeerEndpoint.get("/test/init", _ -> service.init(1)));
     endpoints.add(PeerEndpoint.get("/test/last", _ -> catalog.read(new Ledger.Last())));
     endpoints.add(PeerEndpoint.get("/test/leads-zookeeper", _ -> coordination.leadsEnsemble()));
     endpoints.add(

@@ -66,6 +66,7 @@ final class SimulatedLog {
   Consumer<String> afterStart = _ -> {};
   Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
   boolean bySeats;
+  private long inits;
   double latePuts;
 
   private final Set<PlantedBug> bugs;
@@ -137,9 +138,13 @@ final class SimulatedLog {
 
   /** As the command, which asks again until the cluster serves or is refused. */
   boolean init(String node) throws IOException, InterruptedException {
+    return init(node, ++inits);
+  }
+
+  boolean init(String node, long nonce) throws IOException, InterruptedException {
     for (long start = cluster.clock().nanoTime(); ; ) {
       try {
-        return cluster.node(node).call(service(node)::init);
+        return cluster.node(node).call(() -> service(node).init(nonce));
       } catch (Unavailable e) {
         if (cluster.clock().hasElapsed(LONGEST_RECOVERY, start)) {
           throw e;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -33,9 +34,10 @@ public record InitRoute(
       throw new Unavailable(coordination.whyNotReady());
     }
     call.requireClient(); // There is no catalog that could give this call a position.
+    long nonce = call.number("nonce", 0);
     boolean founded;
     try {
-      founded = log.init();
+      founded = log.init(nonce == 0 ? ThreadLocalRandom.current().nextLong(1, 1L << 53) : nonce);
     } catch (InitRefused e) {
       throw new HttpProblem(409, e.getMessage());
     }

@@ -35,6 +35,18 @@ public final class HistoryTable {
     return OPENS.key();
   }
 
+  /**
+   * Notes in block 1 which {@code cluster init} has asked for it, so that a repetition can tell.
+   */
+  public static void found(Transaction tx, long nonce) {
+    NUMBERS.set(tx, nonce, "founder");
+  }
+
+  /** Zero if none has. */
+  public static long founder(Rows rows) {
+    return NUMBERS.get(rows, "founder");
+  }
+
   /** A forced rebuild has given up whatever came before this block and is not in the rows. */
   public static void force(Transaction tx) {
     NUMBERS.set(tx, tx.position(), "forced");

@@ -83,7 +83,7 @@ final class ClusterBootstrap {
       List<Member> members = context.peers().all();
       if (examined == null
           || members != examined && context.clock().hasElapsed(BETWEEN_EXAMINATIONS, examinedAt)) {
-        if (examine(false)) {
+        if (examine(false, 0)) {
           return;
         }
         examined = members;
@@ -105,11 +105,11 @@ final class ClusterBootstrap {
 
   /** Whether it has founded the cluster. What has stopped it earlier may have gone since. */
   boolean initIfAsked() throws IOException, InterruptedException {
-    if (!(inbox.inits().poll() instanceof Pending<LogCall.Caller, Boolean> init)) {
+    if (!(inbox.inits().poll() instanceof Pending<LogCall.Init, Boolean> init)) {
       return false;
     }
     try {
-      if (HistoryRollback.shownBy(init.request(), CatalogView.BLANK).orElse(null)
+      if (HistoryRollback.shownBy(init.request().caller(), CatalogView.BLANK).orElse(null)
           instanceof HistoryRollback evidence) {
         throw evidence;
       }
@@ -120,7 +120,7 @@ final class ClusterBootstrap {
                 NotServing.forNow("a new cluster needs " + majority + " of its keepers"));
         return false;
       }
-      examine(true);
+      examine(true, init.request().nonce());
       init.answer().complete(true);
       return true;
     } catch (HistoryRollback | Diverged | InitialRows.Refused e) {
@@ -150,12 +150,12 @@ final class ClusterBootstrap {
       if (!context.foundsItself()) {
         return false;
       }
-      Transaction first = firstChanges(CatalogView.BLANK.rows());
+      Transaction first = firstChanges(CatalogView.BLANK.rows(), 0);
       new MembershipRecorder(context.peers()).record(first);
       var trial = new Transaction(first, first.position());
       Answer answer = command.request().command().execute(trial);
       if (!trial.changes().isEmpty()) {
-        return examine(true);
+        return examine(true, 0);
       }
       session.prove();
       command.answer().complete(new LogCall.Result(null, answer));
@@ -166,7 +166,7 @@ final class ClusterBootstrap {
   }
 
   /** Whether it has founded the cluster. An older version's catalog needs nobody's word. */
-  private boolean examine(boolean wanted) throws IOException, InterruptedException {
+  private boolean examine(boolean wanted, long founder) throws IOException, InterruptedException {
     requireBlank();
     long cluster = context.tasks().random().nextLong(1, Long.MAX_VALUE);
     try (var rows = new DraftRows(context.replica(), BlockId.origin(cluster))) {
@@ -186,7 +186,7 @@ final class ClusterBootstrap {
       }
       hold.run();
       inbox.requireNoEvidence();
-      List<Row> changes = rows.read(all -> firstChanges(all).changes());
+      List<Row> changes = rows.read(all -> firstChanges(all, founder).changes());
       byte[] payload = BlockPayloads.of(changes).getFirst();
       chain.choose(context.archive().found(cluster, base, FormatLevel.OLDEST_SERVED, payload));
       rows.install();
@@ -232,9 +232,10 @@ final class ClusterBootstrap {
     blank.addAll(asked);
   }
 
-  private Transaction firstChanges(Rows base) {
+  private Transaction firstChanges(Rows base, long founder) {
     var tx = new Transaction(base, 1);
     HistoryTable.open(tx, context.tasks().random().nextLong());
+    HistoryTable.found(tx, founder);
     return tx;
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster.keeper.leader;
 
 import io.cutcheck.cluster.archive.Diverged;
 import io.cutcheck.cluster.archive.LogBlock;
+import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.ConditionWaiter;
 import io.cutcheck.cluster.keeper.InitialRows;
@@ -109,14 +110,14 @@ public final class Leader implements KeeperRole {
   }
 
   /** Whether this call has founded the cluster. It fails unless that, or the cluster serves. */
-  public boolean init(LogCall.Caller caller) throws IOException, InterruptedException {
+  public boolean init(LogCall.Init init) throws IOException, InterruptedException {
     if (!hasBlock) {
-      return inbox.inits().call(caller, LogCall.HANDLERS_PATIENCE);
+      return inbox.inits().call(init, LogCall.HANDLERS_PATIENCE);
     }
     if (obstacle() instanceof NotServing why) {
       throw why;
     }
-    return false;
+    return context.replica().read(view -> HistoryTable.founder(view.rows())) == init.nonce();
   }
 
   /** Returns when it steps down. */

@@ -13,7 +13,7 @@ import io.cutcheck.cluster.keeper.rpc.RequestQueue;
 public final class LeaderInbox {
   private final RequestQueue<LogCall.Proposal, LogCall.Result> commands;
   private final RequestQueue<LogCall.Repair, LogCall.Repaired> rebuilds;
-  private final RequestQueue<LogCall.Caller, Boolean> inits;
+  private final RequestQueue<LogCall.Init, Boolean> inits;
   private volatile HistoryRollback evidence;
   private LogCall.Repair lastRepair;
   private RebuildResult lastRebuild;
@@ -32,7 +32,7 @@ public final class LeaderInbox {
     return rebuilds;
   }
 
-  RequestQueue<LogCall.Caller, Boolean> inits() {
+  RequestQueue<LogCall.Init, Boolean> inits() {
     return inits;
   }
 

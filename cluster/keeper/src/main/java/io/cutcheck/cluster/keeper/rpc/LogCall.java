@@ -38,8 +38,8 @@ public record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Dur
       new LogCall<>("backup", Caller.class, Offer.class, WHOLE_CATALOG);
   public static final LogCall<Repair, Repaired> ASK_REBUILD =
       new LogCall<>("ask-rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
-  public static final LogCall<Caller, Boolean> ASK_INIT =
-      new LogCall<>("ask-init", Caller.class, Boolean.class, LONG);
+  public static final LogCall<Init, Boolean> ASK_INIT =
+      new LogCall<>("ask-init", Init.class, Boolean.class, LONG);
 
   // From a keeper to the leader.
   public static final LogCall<Commands, Results> PROPOSE =
@@ -50,8 +50,8 @@ public record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Dur
       new LogCall<>("follow", Following.class, Feed.class, Duration.ofSeconds(4));
   public static final LogCall<Repair, Repaired> REBUILD =
       new LogCall<>("rebuild", Repair.class, Repaired.class, WHOLE_CATALOG);
-  public static final LogCall<Caller, Boolean> INIT =
-      new LogCall<>("init", Caller.class, Boolean.class, LONG);
+  public static final LogCall<Init, Boolean> INIT =
+      new LogCall<>("init", Init.class, Boolean.class, LONG);
 
   // From the leader.
   public static final LogCall<Caller, Sightings> SIGHTINGS =
@@ -76,6 +76,11 @@ public record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Dur
 
   /** What a caller shows: the newest position that it has heard, and the format that it reads. */
   public record Caller(LogPosition heard, int level) {}
+
+  /**
+   * @param nonce not zero, and the same in each repetition
+   */
+  public record Init(Caller caller, long nonce) {}
 
   /**
    * @param cluster the one that the sender means, or zero if it knows of none. If the leader's is
