@@ -1,5 +1,6 @@
 package io.cutcheck.check;
 
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.loops.Deriver;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.Json;
@@ -21,7 +22,7 @@ final class AddedRuns {
   private AddedRuns() {}
 
   /**
-   * May throw {@link OutOfSteps} and {@link TooManyValues}.
+   * May throw {@link OutOfSteps} and {@link TooManyRows}.
    *
    * @throws QueryError if its derived variables make the question invalid
    * @throws Unconfirmed if the two disagree

@@ -3,7 +3,7 @@ package io.cutcheck.check;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.SkewAwareDetector;
 import io.cutcheck.detect.graph.FinalValue;
-import io.cutcheck.detect.loops.TooManyValues;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.Additions;
@@ -139,7 +139,7 @@ public final class Checker {
 
   /**
    * The checker for this run with the columns that the question adds, such as its derived
-   * variables. May throw {@link OutOfSteps} and {@link TooManyValues}.
+   * variables. May throw {@link OutOfSteps} and {@link TooManyRows}.
    *
    * @throws QueryError if those make the question invalid
    */
@@ -162,7 +162,7 @@ public final class Checker {
       checker = on(question, options.safePoint());
     } catch (QueryError error) {
       return invalid(question, error);
-    } catch (OutOfSteps | TooManyValues _) {
+    } catch (OutOfSteps | TooManyRows _) {
       return Verdict.of(
           question,
           new Outcome.Incomplete("derive", "nothing: " + TOO_MUCH_TO_DERIVE, 0),
@@ -175,7 +175,7 @@ public final class Checker {
   /**
    * Passes on each row that a {@linkplain SelectRequest selection} yields at the full cut, as
    * Longs, Booleans and Strings. Rows are no verdict, so only their derived variables are
-   * confirmed. May throw {@link OutOfSteps} and {@link TooManyValues}, also after some rows.
+   * confirmed. May throw {@link OutOfSteps} and {@link TooManyRows}, also after some rows.
    *
    * @return the warnings that it earns
    * @throws QueryError if it does not fit the run
@@ -326,7 +326,7 @@ public final class Checker {
     Checker checker;
     try {
       checker = on(question, safePoint);
-    } catch (OutOfSteps | TooManyValues _) {
+    } catch (OutOfSteps | TooManyRows _) {
       return new Explanation(List.of("can't be decided: " + TOO_MUCH_TO_DERIVE), List.of());
     }
     return checker.explainHere(question, safePoint);

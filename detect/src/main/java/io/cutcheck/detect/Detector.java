@@ -13,7 +13,7 @@ import io.cutcheck.detect.join.JoinSolver;
 import io.cutcheck.detect.join.column.RunIndexes;
 import io.cutcheck.detect.join.scan.JoinResult;
 import io.cutcheck.detect.limits.EngineLimits;
-import io.cutcheck.detect.loops.FullCut;
+import io.cutcheck.detect.loops.LoopEvaluator;
 import io.cutcheck.detect.normal.Statistics;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
@@ -186,8 +186,8 @@ public final class Detector {
     }
   }
 
-  FullCut fullCut(Map<String, UnsetType> unset, Meter meter) {
-    return new FullCut(order, indexes, unset, meter);
+  LoopEvaluator fullCut(Map<String, UnsetType> unset, Meter meter) {
+    return new LoopEvaluator(order, indexes, unset, meter);
   }
 
   private GraphContext contextOf(Budget budget, PartSearch parts) {

@@ -2,7 +2,7 @@ package io.cutcheck.detect;
 
 import io.cutcheck.detect.graph.FinalValue;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
-import io.cutcheck.detect.loops.FullCut;
+import io.cutcheck.detect.loops.LoopEvaluator;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.Workers;
@@ -82,7 +82,7 @@ public final class SkewAwareDetector {
   }
 
   /** An evaluator for the query's expressions. */
-  public FullCut fullCut(Question question, Meter meter) {
+  public LoopEvaluator fullCut(Question question, Meter meter) {
     return atTheEnd(question.query(), question.skew()).fullCut(question.unset(), meter);
   }
 

@@ -14,7 +14,7 @@ import io.cutcheck.cli.output.RowPrinter;
 import io.cutcheck.cli.output.RunLabels;
 import io.cutcheck.cli.stored.RemoteSelection;
 import io.cutcheck.cluster.client.ClusterClient;
-import io.cutcheck.detect.loops.TooManyValues;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
@@ -149,7 +149,7 @@ public final class SelectCommand implements Callable<Integer> {
             run,
             e.getMessage() + "\n" + e.span().underline(question.query().written()),
             ExitCode.INVALID);
-      } catch (OutOfSteps | TooManyValues _) {
+      } catch (OutOfSteps | TooManyRows _) {
         printer.fault(run, Checker.TOO_MUCH_TO_SELECT, ExitCode.INCOMPLETE);
       }
     }

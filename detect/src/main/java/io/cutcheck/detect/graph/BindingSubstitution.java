@@ -1,11 +1,13 @@
 package io.cutcheck.detect.graph;
 
+import io.cutcheck.detect.loops.LoopEvaluator;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.UnboundNames;
 import io.cutcheck.query.fit.RunSchema;
 import io.cutcheck.trace.ValueType;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -23,14 +26,14 @@ import java.util.function.Function;
  */
 final class BindingSubstitution {
   private final RunSchema schema;
-  private final CutInterpreter interpreter;
-  private final int[] fullCut;
+  private final Expr.Aggregate bindings;
+  private final LoopEvaluator atTheEnd;
   private final List<String> processNames;
 
-  BindingSubstitution(GraphContext context, CutInterpreter interpreter) {
+  BindingSubstitution(GraphContext context, Expr.Aggregate bindings, LoopEvaluator atTheEnd) {
     this.schema = new RunSchema(context.trace(), Map.of());
-    this.interpreter = interpreter;
-    this.fullCut = context.order().greatest();
+    this.bindings = bindings;
+    this.atTheEnd = atTheEnd;
     this.processNames = context.trace().processNames();
   }
 
@@ -38,18 +41,21 @@ final class BindingSubstitution {
    * Nothing, if it does more with a fixed message or state than read it, as {@code history(e)}
    * does.
    */
-  Optional<Expr> of(Expr predicate, Members binding) {
-    Map<String, Expr.Domain> moving = new LinkedHashMap<>();
-    for (Members name = binding; name != null; name = name.outer()) {
-      if (name.isProcess()) {
-        moving.put(
-            name.name(),
-            new Expr.Domain.Processes(
-                name.name(), new Glob(processNames.get(name.member())), name.domain().span()));
+  Optional<Expr> of(IntList members) {
+    SequencedMap<String, Expr.Domain> moving = new LinkedHashMap<>();
+    int at = 0;
+    for (Expr.Clause clause : bindings.clauses()) {
+      for (String name : clause.domain().names()) {
+        moving.remove(name);
+        if (LoopEvaluator.isProcess(clause.domain())) {
+          var only = new Glob(processNames.get(members.getInt(at)));
+          moving.put(name, new Expr.Domain.Processes(name, only, clause.domain().span()));
+        }
+        at += 2;
       }
     }
-    Expr written = replace(predicate, binding, moving);
-    for (Expr.Domain process : moving.values()) {
+    Expr written = replace(bindings.body(), atTheEnd.binding(bindings.clauses(), members), moving);
+    for (Expr.Domain process : moving.reversed().values()) {
       written =
           new Expr.Aggregate(Expr.Fold.ANY, written, process, Optional.empty(), written.span());
     }
@@ -59,9 +65,9 @@ final class BindingSubstitution {
   /**
    * @param open the names that are not fixed, which hide those that are
    */
-  private Expr replace(Expr expr, Members fixed, Map<String, Expr.Domain> open) {
+  private Expr replace(Expr expr, LoopEvaluator fixed, Map<String, Expr.Domain> open) {
     Function<String, Expr.Domain> domains =
-        name -> open.containsKey(name) ? open.get(name) : Members.find(fixed, name).domain();
+        name -> open.containsKey(name) ? open.get(name) : fixed.domainOf(name);
     if (expr instanceof Expr.Aggregate it) {
       Map<String, Expr.Domain> inner = new HashMap<>(open);
       List<Expr.Clause> clauses = new ArrayList<>();
@@ -100,8 +106,8 @@ final class BindingSubstitution {
                         || it.states().stream().anyMatch(state -> state.boundName().isEmpty()));
   }
 
-  private Expr literal(Expr expr, Members fixed, ValueType type) {
-    Object value = interpreter.valueAt(fullCut, expr, fixed);
+  private static Expr literal(Expr expr, LoopEvaluator fixed, ValueType type) {
+    Object value = fixed.compile(expr).get();
     return switch (type) {
       case STRING -> new Expr.StringLiteral(value.toString(), expr.span());
       case INTEGER -> new Expr.IntegerLiteral((Long) value, expr.span());

@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.limits.TooManyRows;
+import io.cutcheck.detect.loops.LoopEvaluator;
 import io.cutcheck.detect.order.CutSchedules;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.order.Reachability;
@@ -48,13 +49,13 @@ public final class EachBindingSolver {
   private final Query query;
   private final GraphContext context;
   private final Expr.Aggregate bindings;
-  private final CutInterpreter interpreter;
+  private final LoopEvaluator atTheEnd;
 
   private EachBindingSolver(Query query, GraphContext context) {
     this.query = query;
     this.context = context;
     this.bindings = ((Tabular.ForEach) query.predicate()).bindings();
-    this.interpreter = new CutInterpreter(context, Map.of(), context.meter());
+    this.atTheEnd = GraphsAtCut.evaluator(context, Map.of(), context.meter());
   }
 
   public static WholeQueryAnswer decide(Query query, GraphContext context) {
@@ -73,7 +74,7 @@ public final class EachBindingSolver {
   }
 
   private WholeQueryAnswer decide() {
-    BindingSubstitution substitution = new BindingSubstitution(context, interpreter);
+    BindingSubstitution substitution = new BindingSubstitution(context, bindings, atTheEnd);
     List<Derivation.OfBinding> proofs = new ArrayList<>();
     Set<String> methods = new LinkedHashSet<>(List.of(METHOD));
     Decision.Incomplete open = null;
@@ -83,14 +84,13 @@ public final class EachBindingSolver {
     }
     for (IntList members : unsettled) {
       context.meter().charge(STEPS_PER_BINDING);
-      Members scope = scopeOf(members);
       Decision decision =
           substitution
-              .of(bindings.body(), scope)
+              .of(members)
               .map(
                   predicate ->
                       GraphSolver.decide(query.asking(Modality.DEFINITELY, predicate), context))
-              .orElseGet(() -> searched(scope));
+              .orElseGet(() -> searched(members));
       switch (decision) {
         case Decision.Held it -> {
           proofs.add(new Derivation.OfBinding(members.toIntArray(), it.derivation().orElseThrow()));
@@ -112,16 +112,16 @@ public final class EachBindingSolver {
             Optional.of(new Derivation.EachBinding(proofs)));
   }
 
-  private Decision searched(Members scope) {
+  private Decision searched(IntList members) {
     return context.search(
-        meter -> {
-          CutInterpreter paid = new CutInterpreter(context, Map.of(), meter);
-          return LatticeWalk.decide(
-              Modality.DEFINITELY,
-              context.order(),
-              cut -> paid.isTrueAt(cut, bindings.body(), scope),
-              meter);
-        });
+        meter ->
+            LatticeWalk.decide(
+                Modality.DEFINITELY,
+                context.order(),
+                GraphsAtCut.evaluator(context, Map.of(), meter)
+                    .binding(bindings.clauses(), members)
+                    .atAnyCut(bindings.body()),
+                meter));
   }
 
   private WholeQueryAnswer avoided(int[] members, Decision.Avoidable decision) {
@@ -157,17 +157,7 @@ public final class EachBindingSolver {
               row.addMembers(members);
               add(members, open);
             })) {
-      interpreter.anyBindingAt(
-          end,
-          clauses,
-          scope -> {
-            IntArrayList members = new IntArrayList();
-            for (Members name = scope; name != null; name = name.outer()) {
-              members.addAll(0, IntList.of(name.member(), name.state()));
-            }
-            add(members, open);
-            return false;
-          });
+      atTheEnd.loop(clauses, List.of(), inner -> () -> add(inner.members(), open)).run();
     }
     return open;
   }
@@ -252,18 +242,5 @@ public final class EachBindingSolver {
     if (open.add(members) && open.size() > EngineLimits.OPEN_BINDINGS) {
       throw new TooManyRows("too many of its bindings are false at the full cut");
     }
-  }
-
-  private Members scopeOf(IntList members) {
-    Members scope = null;
-    int at = 0;
-    for (Expr.Clause clause : bindings.clauses()) {
-      for (String name : clause.domain().names()) {
-        scope =
-            new Members(name, clause.domain(), members.getInt(at), members.getInt(at + 1), scope);
-        at += 2;
-      }
-    }
-    return scope;
   }
 }

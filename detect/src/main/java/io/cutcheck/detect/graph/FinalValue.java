@@ -3,11 +3,8 @@ package io.cutcheck.detect.graph;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.limits.TooManyRows;
-import io.cutcheck.detect.loops.FullCut;
-import io.cutcheck.detect.loops.TooManyValues;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Glob;
-import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.ArrayList;
@@ -33,23 +30,14 @@ public record FinalValue(OptionalLong value, Optional<Decision.Incomplete> open)
   public static FinalValue of(Expr expr, GraphContext context) {
     try {
       return new FinalValue(OptionalLong.of(evaluate(expr, context)), Optional.empty());
-    } catch (OutOfSteps e) {
+    } catch (OutOfSteps | TooManyRows e) {
       return new FinalValue(OptionalLong.empty(), Optional.of(context.incomplete(METHOD, e)));
-    } catch (TooManyRows | TooManyValues e) {
-      return new FinalValue(
-          OptionalLong.empty(),
-          Optional.of(context.incomplete(METHOD, new TooManyRows(e.getMessage()))));
     }
   }
 
   private static long evaluate(Expr expr, GraphContext context) {
     Function<Meter, Long> loops =
-        expr.contains(Tabular.Graph.class::isInstance)
-            ? meter ->
-                (Long)
-                    new CutInterpreter(context, Map.of(), meter)
-                        .valueAt(context.order().greatest(), expr, null)
-            : meter -> new FullCut(context.order(), context.indexes(), Map.of(), meter).value(expr);
+        meter -> GraphsAtCut.evaluator(context, Map.of(), meter).value(expr);
     Meter planning = context.meter();
     long items = (long) context.trace().events().count() + context.trace().messages().count();
     try {

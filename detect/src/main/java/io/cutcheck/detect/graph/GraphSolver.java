@@ -137,14 +137,12 @@ public final class GraphSolver {
             .orElseGet(
                 () ->
                     context.search(
-                        meter -> {
-                          CutInterpreter interpreter = new CutInterpreter(context, listed, meter);
-                          return LatticeWalk.decide(
-                              query.modality(),
-                              order,
-                              cut -> interpreter.isTrueAt(cut, predicate, null),
-                              meter);
-                        })));
+                        meter ->
+                            LatticeWalk.decide(
+                                query.modality(),
+                                order,
+                                GraphsAtCut.evaluator(context, listed, meter).atAnyCut(predicate),
+                                meter))));
   }
 
   /**
@@ -291,7 +289,7 @@ public final class GraphSolver {
   }
 
   private boolean isTrueAt(int[] cut, Expr predicate, Meter meter) {
-    return new CutInterpreter(context, listed, meter).isTrueAt(cut, predicate, null);
+    return GraphsAtCut.evaluator(context, listed, meter).atAnyCut(predicate).test(cut);
   }
 
   private Optional<Decision> refutation(Expr predicate) {

@@ -9,7 +9,7 @@ import io.cutcheck.trace.HybridTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -58,11 +58,11 @@ final class NodeTable {
   }
 
   /** The node with these values, each a {@code Long} or a {@code String}. */
-  int of(Tabular.NodeExpr shape, Function<Expr, Object> values) {
+  int of(Tabular.NodeExpr shape, IntFunction<Object> values) {
     return combine(
         shape,
         at -> {
-          Object value = values.apply(shape.values().get(at));
+          Object value = values.apply(at);
           return value instanceof Long integer
               ? intern(byInteger, integer)
               : text(codes.codeOf((String) value));
@@ -72,10 +72,10 @@ final class NodeTable {
   int ofLiterals(Tabular.NodeExpr literals) {
     return of(
         literals,
-        it ->
-            it instanceof Expr.StringLiteral text
+        at ->
+            literals.values().get(at) instanceof Expr.StringLiteral text
                 ? text.value()
-                : (Object) ((Expr.IntegerLiteral) it).value());
+                : (Object) ((Expr.IntegerLiteral) literals.values().get(at)).value());
   }
 
   private int combine(Tabular.NodeExpr shape, IntUnaryOperator singles) {

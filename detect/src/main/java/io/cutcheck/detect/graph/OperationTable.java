@@ -7,6 +7,7 @@ import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.HybridTable;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Lists the operations of a {@code not linearizable} at the full cut, and numbers them and their
@@ -80,32 +83,34 @@ final class OperationTable {
 
   /** For a generator that is too much for a join. */
   private void interpret(int number, Expr.Aggregate generator, GraphContext context) {
-    int[] end = context.order().greatest();
     Tabular.Row shape = (Tabular.Row) generator.body();
-    CutInterpreter interpreter = new CutInterpreter(context, Map.of(), meter);
     List<Expr> columns =
         shape.columns().stream().skip(shape.nodes().getFirst().values().size()).toList();
+    GraphsAtCut.evaluator(context, Map.of(), meter)
+        .loop(
+            generator.clauses(),
+            shape.columns(),
+            inner -> {
+              List<Supplier<Object>> row = Lists.map(columns, inner::compile);
+              ToIntFunction<NodeTable> key = GraphsAtCut.nodesOf(shape, inner).getFirst();
+              return () -> add(number, shape, row, key.applyAsInt(nodes));
+            })
+        .run();
+  }
+
+  private void add(int number, Tabular.Row shape, List<Supplier<Object>> row, int node) {
     int count = shape.values().size();
-    interpreter.anyBindingAt(
-        end,
-        generator.clauses(),
-        scope -> {
-          for (int at = 0; at < columns.size(); at++) {
-            Object value = interpreter.valueAt(end, columns.get(at), scope);
-            long code = value instanceof String text ? nodes.codes().codeOf(text) : (Long) value;
-            if (at < count) {
-              values[at] = code;
-              areText[at] = value instanceof String;
-            } else {
-              times[at - count] = code;
-            }
-          }
-          add(
-              number,
-              shape,
-              nodes.of(shape.nodes().getFirst(), it -> interpreter.valueAt(end, it, scope)));
-          return false;
-        });
+    for (int at = 0; at < row.size(); at++) {
+      Object value = row.get(at).get();
+      long code = value instanceof String text ? nodes.codes().codeOf(text) : (Long) value;
+      if (at < count) {
+        values[at] = code;
+        areText[at] = value instanceof String;
+      } else {
+        times[at - count] = code;
+      }
+    }
+    add(number, shape, node);
   }
 
   private void add(int number, Tabular.Row shape, RowCursor row) {

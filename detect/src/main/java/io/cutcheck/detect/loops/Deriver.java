@@ -1,5 +1,6 @@
 package io.cutcheck.detect.loops;
 
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
@@ -41,7 +42,7 @@ public final class Deriver {
 
   /**
    * The derived variables must {@linkplain DerivedFit fit} the run. May throw {@link OutOfSteps}
-   * and {@link TooManyValues}.
+   * and {@link TooManyRows}.
    *
    * @throws QueryError if a value leaves 64 bits
    */

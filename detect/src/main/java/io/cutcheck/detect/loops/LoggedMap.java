@@ -32,6 +32,10 @@ record LoggedMap(MapVariable map, Meter meter) implements MapView {
     return map.hasIntegerKeys() ? map.keyInteger(key) : map.keyCode(key);
   }
 
+  int keyOf(long member) {
+    return map.hasIntegerKeys() ? map.keyOfInteger(member) : map.keyOfCode(member);
+  }
+
   @Override
   public Keys keys(Expr.StateRef of) {
     return new Replay();

@@ -1,5 +1,6 @@
 package io.cutcheck.detect.loops;
 
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.trace.HybridTable;
@@ -121,7 +122,7 @@ record LoopFolds(ValueCompiler compiler, Slot outer) {
 
   static void requireRoom(int values) {
     if (values >= MOST_VALUES) {
-      throw new TooManyValues(MOST_VALUES);
+      throw new TooManyRows("it would keep more than " + MOST_VALUES + " values");
     }
   }
 }

@@ -15,7 +15,6 @@ final class MemberIndex {
   private final IntArrayList nexts = new IntArrayList();
 
   private final LongArrayList members = new LongArrayList();
-  private boolean isFilled;
 
   void add(long hash, long member) {
     int bucket = buckets.intern(hash, firsts.size());
@@ -28,14 +27,6 @@ final class MemberIndex {
     }
     members.add(member);
     nexts.add(-1);
-  }
-
-  void finish() {
-    isFilled = true;
-  }
-
-  boolean isFilled() {
-    return isFilled;
   }
 
   boolean anyMatch(long hash, LongPredicate test) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * The loops of one generator, in the order in which they are written. Each condition is tested as
@@ -144,25 +145,22 @@ final class NestedLoops {
         }
       }
     }
-    var index = new MemberIndex();
-    LongPredicate add =
-        binding(
-            slot,
-            steps,
-            guarded(
-                own,
-                () -> {
-                  index.add(hash(ownSides), slot.member);
-                  return false;
-                }));
+    LongPredicate isOwn = binding(slot, steps, guarded(own, () -> true));
+    Supplier<MemberIndex> index =
+        compiler.onceAtEachCut(
+            () -> {
+              var made = new MemberIndex();
+              members.anyMatch(
+                  member -> {
+                    if (isOwn.test(member)) {
+                      made.add(hash(ownSides), member);
+                    }
+                    return false;
+                  });
+              return made;
+            });
     LongPredicate each = binding(slot, steps, guarded(joining, inner));
-    return () -> {
-      if (!index.isFilled()) {
-        members.anyMatch(add);
-        index.finish();
-      }
-      return index.anyMatch(hash(outerSides), each);
-    };
+    return () -> index.get().anyMatch(hash(outerSides), each);
   }
 
   private LongPredicate binding(Slot slot, long steps, BooleanSupplier body) {
@@ -216,16 +214,10 @@ final class NestedLoops {
         yield test -> anyIn(Slot.state(Slot.process(of.getAsLong()), 0), of.getAsLong(), test);
       }
       case Domain.MessageSet(_, Expr.MessageStage stage, _) ->
-          test ->
-              anyIn(
-                  0,
-                  messages.count() - 1L,
-                  message ->
-                      (stage == Expr.MessageStage.SENT
-                              || stage
-                                  == Expr.MessageStage.IN_FLIGHT
-                                  == (messages.receiveEvent((int) message) == Messages.LOST))
-                          && test.test(message));
+          test -> {
+            compiler.charge(messages.count());
+            return anyIn(0, messages.count() - 1L, it -> has(stage, (int) it) && test.test(it));
+          };
       case Domain.AllKeys it ->
           compiler.map(it.map()) instanceof LoggedMap all
               ? test ->
@@ -240,6 +232,16 @@ final class NestedLoops {
         yield test -> keys.anyMatch(of.getAsLong(), test);
       }
     };
+  }
+
+  private boolean has(Expr.MessageStage stage, int message) {
+    Messages messages = compiler.trace.messages();
+    int receive = messages.receiveEvent(message);
+    boolean isReceived = receive != Messages.LOST && compiler.has(receive);
+    return stage == Expr.MessageStage.RECEIVED
+        ? isReceived
+        : compiler.has(messages.sendEvent(message))
+            && (stage == Expr.MessageStage.SENT || !isReceived);
   }
 
   private Members statesOf(Glob glob, boolean onlyLast) {

@@ -16,19 +16,23 @@ import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
- * Compiles expressions for the full cut. A boolean is 0 or 1, and a string is its code. What the
- * run lacks reads as its type's zero, and arithmetic throws where it would pass 64 bits.
+ * Compiles expressions for one cut, which is the full one at first. A boolean is 0 or 1, and a
+ * string is its code. What the run lacks reads as its type's zero, and arithmetic throws where it
+ * would pass 64 bits.
  */
 final class ValueCompiler {
   private static final long STEPS_A_CHARGE = 4096;
@@ -48,7 +52,22 @@ final class ValueCompiler {
   final Map<String, DerivedScalar> scalars = new HashMap<>();
 
   final Map<String, MapView> maps = new HashMap<>();
+
+  /** Compiles a graph under the names in reach. */
+  BiFunction<Tabular.Graph, Slot, LongSupplier> graphs =
+      (graph, _) -> {
+        throw graph.misplaced();
+      };
+
+  int[] cut;
+  private final int[] fullCut;
+  private boolean isAtFullCut = true;
+
+  /** How often the cut has moved. */
+  private long moves;
+
   private final Order order;
+  private int[] nameCodes;
   private long uncharged;
 
   /**
@@ -61,6 +80,19 @@ final class ValueCompiler {
     this.order = order;
     this.meter = meter;
     this.events = trace.events();
+    this.fullCut = IntStream.range(0, trace.processNames().size()).map(events::countOf).toArray();
+    this.cut = fullCut;
+  }
+
+  /** The cut may have a skew's ticks too. */
+  void moveTo(int[] newCut) {
+    cut = newCut;
+    isAtFullCut = Arrays.equals(cut, 0, fullCut.length, fullCut, 0, fullCut.length);
+    moves++;
+  }
+
+  boolean has(int event) {
+    return isAtFullCut || events.isIn(event, cut);
   }
 
   /** The meter hears of small charges in batches. */
@@ -93,7 +125,7 @@ final class ValueCompiler {
       case Expr.IntegerLiteral it -> constant(it.value());
       case Expr.BooleanLiteral it -> constant(flag(it.value()));
       case Expr.StringLiteral it -> constant(strings.add(it.value()));
-      case Expr.Ended _ -> constant(1);
+      case Expr.Ended _ -> () -> flag(isAtFullCut);
       case Expr.VariableOf it when scalars.containsKey(it.variable()) ->
           scalars.get(it.variable()).readOf(it.state());
       case Expr.VariableOf it ->
@@ -146,6 +178,7 @@ final class ValueCompiler {
       case Expr.Extreme it -> extreme(it.greatest(), all(it.operands(), scope));
       case Expr.Aggregate it -> onceIfClosed(it, new LoopFolds(this, scope).of(it));
       case Tabular.Statistic it -> onceIfClosed(it, new LoopFolds(this, scope).of(it));
+      case Tabular.Graph it -> graphs.apply(it, scope);
       case Tabular it -> throw it.misplaced();
     };
   }
@@ -154,23 +187,33 @@ final class ValueCompiler {
     return exprs.stream().map(it -> compile(it, scope)).toArray(LongSupplier[]::new);
   }
 
-  private static LongSupplier onceIfClosed(Expr expr, LongSupplier value) {
-    if (!UnboundNames.of(expr).isEmpty()) {
-      return value;
-    }
-    var known = new LongArrayList(1);
-    return () -> {
-      if (known.isEmpty()) {
-        known.add(value.getAsLong());
+  private LongSupplier onceIfClosed(Expr expr, LongSupplier value) {
+    return UnboundNames.of(expr).isEmpty() ? onceAtEachCut(value::getAsLong)::get : value;
+  }
+
+  <T> Supplier<T> onceAtEachCut(Supplier<T> work) {
+    return new Supplier<>() {
+      private long knownAt = -1;
+      private T known;
+
+      @Override
+      public T get() {
+        if (knownAt != moves) {
+          known = work.get();
+          knownAt = moves;
+        }
+        return known;
       }
-      return known.getLong(0);
     };
   }
 
   LongSupplier state(StateRef reference, Slot scope) {
     return switch (reference) {
       case StateRef.Bound it -> member(it.name(), scope);
-      case StateRef.Named it -> constant(lastStateOf(trace.processNamed(it.process())));
+      case StateRef.Named it -> {
+        int process = trace.processNamed(it.process());
+        yield () -> lastStateOf(process);
+      }
       case StateRef.Previous it -> {
         LongSupplier later = state(it.state(), scope);
         yield () -> {
@@ -190,7 +233,7 @@ final class ValueCompiler {
   }
 
   long lastStateOf(int process) {
-    return Slot.state(process, events.countOf(process));
+    return Slot.state(process, cut[process]);
   }
 
   private long after(int event) {
@@ -231,8 +274,10 @@ final class ValueCompiler {
   }
 
   private LongSupplier nameOf(LongSupplier member, LongToIntFunction process) {
-    int[] codes = trace.processNames().stream().mapToInt(strings::add).toArray();
-    return () -> codes[process.applyAsInt(member.getAsLong())];
+    if (nameCodes == null) {
+      nameCodes = trace.processNames().stream().mapToInt(strings::add).toArray();
+    }
+    return () -> nameCodes[process.applyAsInt(member.getAsLong())];
   }
 
   private LongSupplier entry(Expr.MapRef of, Expr key, boolean presence, Slot scope) {

@@ -1,5 +1,5 @@
 /**
- * Evaluates expressions by compiled nested loops: at the full cut, for {@code finally} and {@code
- * select}, and event by event, for derived variables.
+ * Evaluates expressions by compiled nested loops: at one cut, for {@code finally}, {@code select}
+ * and what no faster method takes; and event by event, for derived variables.
  */
 package io.cutcheck.detect.loops;

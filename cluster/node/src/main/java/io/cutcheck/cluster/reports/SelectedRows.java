@@ -3,7 +3,7 @@ package io.cutcheck.cluster.reports;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
-import io.cutcheck.detect.loops.TooManyValues;
+import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.SelectRequest;
@@ -48,7 +48,7 @@ public record SelectedRows(
                     }
                     rows.add(SelectRequest.toJson(row));
                   });
-    } catch (OutOfSteps | TooManyValues _) {
+    } catch (OutOfSteps | TooManyRows _) {
       incomplete = Optional.of(Checker.TOO_MUCH_TO_SELECT);
     } catch (Full _) {
       incomplete =
