@@ -4,8 +4,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.check.PlantedBugs.Site;
-import io.cutcheck.check.PlantedBugs.Trial;
+import io.cutcheck.testkit.PlantedBugs;
+import io.cutcheck.testkit.PlantedBugs.Site;
+import io.cutcheck.testkit.PlantedBugs.Trial;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,6 +10,7 @@ import io.cutcheck.generate.Recipe;
 import io.cutcheck.generate.Shape;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Lists;
+import io.cutcheck.testkit.PlantedBugs;
 import io.cutcheck.testkit.QueryClass;
 import io.cutcheck.testkit.QuietQueries;
 import io.cutcheck.testkit.RandomHistoryQueries;

@@ -3,6 +3,8 @@ package io.cutcheck.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutcheck.testkit.CopyLoader;
+import io.cutcheck.testkit.PlantedBugs;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.PlantedBugs;
 import io.cutcheck.testkit.QueryClass;
 import io.cutcheck.testkit.RandomQueries;
 import io.cutcheck.testkit.RandomRun;

@@ -10,6 +10,7 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.PlantedBugs;
 import io.cutcheck.testkit.RandomGraphQueries;
 import io.cutcheck.testkit.RandomGraphRuns;
 import io.cutcheck.testkit.RandomRun;

@@ -6,6 +6,7 @@ import io.cutcheck.query.Lists;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.testkit.PlantedBugs;
 import io.cutcheck.testkit.RandomMachines;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;

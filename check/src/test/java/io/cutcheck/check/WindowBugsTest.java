@@ -4,8 +4,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.check.PlantedBugs.Site;
-import io.cutcheck.check.PlantedBugs.Trial;
+import io.cutcheck.testkit.PlantedBugs;
+import io.cutcheck.testkit.PlantedBugs.Site;
+import io.cutcheck.testkit.PlantedBugs.Trial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -42,6 +43,7 @@ class WindowBugsTest {
   private enum Fate {
     CONFIRMS_A_FALSE_CLAIM,
     SPOILS_A_FINDING,
+    NEVER_ENDS,
     NO_HARM_SEEN,
     NOT_REACHED
   }
@@ -117,7 +119,7 @@ class WindowBugsTest {
             ? Fate.CONFIRMS_A_FALSE_CLAIM
             : Fate.SPOILS_A_FINDING;
       }
-      fate = Fate.NO_HARM_SEEN;
+      fate = trial.wasStopped() || fate == Fate.NEVER_ENDS ? Fate.NEVER_ENDS : Fate.NO_HARM_SEEN;
     }
     return fate;
   }

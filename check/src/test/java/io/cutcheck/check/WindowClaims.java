@@ -64,6 +64,16 @@ final class WindowClaims {
               + " min(sum(seq(p) * 29 % 157 for p in procs), sum(seq(p) * 41 % 139 for p in"
               + " procs))");
 
+  /** Each member compares a sum of just three parts, or has three conjuncts under a guard. */
+  private static final List<String> NESTED_PEAKS =
+      List.of(
+          "count(seq(p) % 3 + 2 * (seq(q) % 2) + count(dst(m) == name(p) for m in inflight) % 2 >="
+              + " 4 for p, q in pairs(procs))",
+          "count(seq(p) % 3 + seq(q) % 3 + seq(r) % 3 == 4 for p, q in pairs(procs) for r in procs"
+              + " if r != p and r != q)",
+          "count(seq(p) % 2 == 1 and seq(q) % 3 != 1 and seq(r) % 4 < 2 for p, q in pairs(procs)"
+              + " for r in procs if r != p and r != q)");
+
   private final List<Claim> claims = new ArrayList<>();
   private final Random random;
 
@@ -91,6 +101,7 @@ final class WindowClaims {
     RandomRun deep = RandomRuns.of(seed, 2, 70);
     WIDE_PEAKS.forEach(
         it -> made.add(deep, (seed % 2 == 0 ? "highest " : "lowest ") + it, ClockSkew.UNBOUNDED));
+    NESTED_PEAKS.forEach(it -> made.add(plain, "highest " + it, ClockSkew.UNBOUNDED));
     return made.claims;
   }
 

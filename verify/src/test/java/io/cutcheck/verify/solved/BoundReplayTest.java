@@ -24,8 +24,12 @@ class BoundReplayTest {
 
   @Test
   void onRandomInstances() {
+    onRandomInstances(RUNS);
+  }
+
+  static void onRandomInstances(int runs) {
     int refused = 0;
-    for (int seed = 0; seed < RUNS; seed++) {
+    for (int seed = 0; seed < runs; seed++) {
       var random = new Random(seed * 7919L);
       Instance instance = anyInstance(random);
       long optimum = optimumOf(instance);
@@ -56,7 +60,7 @@ class BoundReplayTest {
         }
       }
     }
-    assertThat(refused).isGreaterThan(RUNS);
+    assertThat(refused).isGreaterThan(runs);
   }
 
   private static boolean excludes(Instance instance, List<Inference> proof, long weight) {

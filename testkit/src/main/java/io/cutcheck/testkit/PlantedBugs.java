@@ -1,4 +1,4 @@
-package io.cutcheck.check;
+package io.cutcheck.testkit;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * here depends on how the module is written. Each thread has its own bug.
  */
 public final class PlantedBugs {
-  static final int NONE = -1;
+  public static final int NONE = -1;
 
   private static final Set<Opcode> OF_ORDER =
       EnumSet.of(
@@ -59,8 +59,8 @@ public final class PlantedBugs {
    * @param className without the module's prefix
    * @param index tells apart the sites of one line
    */
-  record Site(String className, int line, int index, String bug) {
-    String packageName() {
+  public record Site(String className, int line, int index, String bug) {
+    public String packageName() {
       return className.contains(".") ? className.split("\\.")[0] : "(top)";
     }
 
@@ -88,19 +88,19 @@ public final class PlantedBugs {
    * @param reached the sites that it passed; recorded only without a bug
    * @param passed how often it passed a site
    */
-  record Trial<T>(T result, BitSet reached, long passed, boolean wasStopped) {}
+  public record Trial<T>(T result, BitSet reached, long passed, boolean wasStopped) {}
 
   /**
    * @param module the prefix of its classes
    * @param thorough whether to plant off-by-ones in both directions, and in equalities and sums
    */
-  PlantedBugs(String module, boolean thorough) {
+  public PlantedBugs(String module, boolean thorough) {
     this.module = module;
     this.thorough = thorough;
   }
 
   /** The sites of the classes loaded so far. Copies of one source share their numbers. */
-  synchronized List<Site> sites() {
+  public synchronized List<Site> sites() {
     return List.copyOf(sites);
   }
 
@@ -108,7 +108,7 @@ public final class PlantedBugs {
    * Makes the call with a bug at this site. A bug may loop for ever or fill the heap, so the call
    * is stopped once it has passed so many sites.
    */
-  static <T> Trial<T> run(int site, long mostSites, Supplier<T> call) {
+  public static <T> Trial<T> run(int site, long mostSites, Supplier<T> call) {
     TrialThread thread = (TrialThread) Thread.currentThread();
     thread.planted = site;
     thread.sitesLeft = mostSites;
@@ -127,7 +127,7 @@ public final class PlantedBugs {
   }
 
   /** Applies the function to all items, on {@link TrialThread}s: eight, or half the cores. */
-  static <T, R> List<R> onTrialThreads(List<T> items, Function<T, R> function) {
+  public static <T, R> List<R> onTrialThreads(List<T> items, Function<T, R> function) {
     int cores = Runtime.getRuntime().availableProcessors();
     int threads = Integer.getInteger("threads", Math.clamp(8, cores / 2, cores));
     try (var pool = Executors.newFixedThreadPool(threads, TrialThread::new)) {
@@ -141,7 +141,7 @@ public final class PlantedBugs {
   }
 
   /** Runs the static initialisers of these classes of a copy, with no bug. */
-  static void initialise(List<String> classes, ClassLoader copy) {
+  public static void initialise(List<String> classes, ClassLoader copy) {
     onTrialThreads(
         List.of(copy),
         _ -> {
@@ -207,7 +207,7 @@ public final class PlantedBugs {
   }
 
   /** A new instance of a class of this package, which sees an instrumented copy of the module. */
-  <T> T load(Class<? extends T> type, Class<T> as, ClassLoader source)
+  public <T> T load(Class<? extends T> type, Class<T> as, ClassLoader source)
       throws ReflectiveOperationException {
     ClassLoader copy = new CopyLoader(module, type, source, this::instrumented);
     return as.cast(copy.loadClass(type.getName()).getConstructor().newInstance());

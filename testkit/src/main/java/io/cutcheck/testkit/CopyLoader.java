@@ -1,4 +1,4 @@
-package io.cutcheck.check;
+package io.cutcheck.testkit;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,9 +8,8 @@ import java.util.function.UnaryOperator;
  * Defines a second, changed copy of one module's classes. It also copies the test class that calls
  * the module, and {@code check}'s own classes, so that they see the copy.
  */
-final class CopyLoader extends ClassLoader {
-  private static final Object CHECK =
-      Checker.class.getProtectionDomain().getCodeSource().getLocation();
+public final class CopyLoader extends ClassLoader {
+  private static final String CHECK = "io.cutcheck.check.";
 
   private final String module;
   private final Class<?> caller;
@@ -21,7 +20,8 @@ final class CopyLoader extends ClassLoader {
    * @param module the prefix of its classes
    * @param source has the class files of the module
    */
-  CopyLoader(String module, Class<?> caller, ClassLoader source, UnaryOperator<byte[]> change) {
+  public CopyLoader(
+      String module, Class<?> caller, ClassLoader source, UnaryOperator<byte[]> change) {
     super(CopyLoader.class.getClassLoader());
     this.module = module;
     this.caller = caller;
@@ -42,9 +42,13 @@ final class CopyLoader extends ClassLoader {
     Class<?> original = getParent().loadClass(name);
     boolean isCopied =
         name.startsWith(caller.getName())
-            || name.startsWith("io.cutcheck.check.")
-                && CHECK.equals(original.getProtectionDomain().getCodeSource().getLocation());
+            || name.startsWith(CHECK)
+                && placeOf(original).equals(placeOf(getParent().loadClass(CHECK + "Checker")));
     return isCopied ? define(name, bytes(name, getParent())) : original;
+  }
+
+  private static Object placeOf(Class<?> type) {
+    return type.getProtectionDomain().getCodeSource().getLocation();
   }
 
   private Class<?> define(String name, byte[] code) {
