@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class WindowBugsTest {
   private static final int RUNS = Integer.getInteger("runs", 12);
-  private static final long EFFORT = Long.getLong("effort", 3_000_000);
+  private static final long EFFORT = Long.getLong("effort", 20_000_000);
   private static final List<String> CLASSES =
       List.of(
           "Tiling",
