@@ -10,7 +10,7 @@
   kill   at 70% load, what killing ZooKeeper's leader adds to the slowest 1% of waits. Then the same for
          another node and for the next leader, each 5 s after the last victim's return
 
-Each RUN is a folder of .zst logs; the first one's suite.toml is the default for all. They are uploaded over
+Each RUN is a folder of compressed logs, JSON or columns; the first one's suite.toml is the default for all. They are uploaded over
 and over, under new names and with new hashes. Every report must equal the local one. Needs N + 2 cores.
 """
 import argparse, collections, http.client, itertools, json, os, pathlib, random, shutil, signal, ssl, statistics
@@ -33,6 +33,10 @@ def member(name, data):
     header = tarfile.TarInfo(name)
     header.size = len(data)
     return header.tobuf() + data + bytes(-len(data) % 512)
+
+
+def logs(run: pathlib.Path) -> list[pathlib.Path]:
+    return sorted([*run.glob("*.zst"), *run.glob("*.cut")])
 
 
 class Cluster:
@@ -99,7 +103,7 @@ class Cluster:
 class Night:
     def __init__(self, cluster, runs, suite, expected, seconds):
         self.cluster, self.expected, self.seconds, self.size = cluster, expected, seconds, len(cluster.nodes)
-        self.tars = [b"".join(member(log.name, log.read_bytes()) for log in sorted(run.glob("*.zst"))) + bytes(1024) for run in runs]
+        self.tars = [b"".join(member(log.name, log.read_bytes()) for log in logs(run)) + bytes(1024) for run in runs]
         self.numbers, self.stored = itertools.count(), []
         cluster.call(0, "PUT", "/v1/suites/night", [suite.read_bytes()])
 
@@ -243,7 +247,7 @@ def main():
     suite = options.suite or options.runs[0] / "suite.toml"
     check = pinned(cores[:1], options.launcher, "check", *options.runs, "--suite", suite, "--json")
     local_cpu, reports = cpu_of(check)
-    zstd_seconds, _ = cpu_of(pinned(cores[:1], "zstd", "-tq", *options.runs[0].glob("*.zst")))
+    zstd_seconds, _ = cpu_of(pinned(cores[:1], "zstd", "-tq", *options.runs[0].glob("*.zst"))) if "adhoc" in options.only else (0, b"")
     expected = [verdicts(json.loads(line)) for line in reports.splitlines()]
     folder = pathlib.Path(tempfile.mkdtemp(prefix="cluster-", dir=options.dir))
     cluster = Cluster(options, cores[: options.nodes], folder)

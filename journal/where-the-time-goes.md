@@ -124,3 +124,8 @@ Cold, the first 2,750 runs took 150 s, against 235.
 2. **The questions:** about 3.6 s of a worker's 4.3, against a guessed limit of 0.2.
 3. **Six passes over the network for each byte,** 1.4 s on the nodes. A node that checks the runs that it holds saves two of them, so nodes without workers may be the better night on such machines. That was not run with columns, and the pacing of 475 nodes has only been simulated.
 4. The nodes' 7% of checking threads is not explained, since they logged no check.
+
+## The third night: the question
+
+**Do uploads still pile up at slow machines, and what does the leader's destruction add to a busy night?** The pile-up came from machines whose host took their cores, and from a network that costs CPU, and one machine has neither.
+It needs some dozens of nodes, so that a few are slow, and not 500. So the night stays at 20,000 full-size runs, on 40 nodes and 100 workers: the split that the last night's costs call for.
