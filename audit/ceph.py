@@ -128,6 +128,9 @@ class CephLab(Lab):
                 digests.update(self._unpacked.get(key, ()))
         return {run: {BUCKET} if run in found or not digests.isdisjoint(tars) else set() for run, tars in uploads.items()}
 
+    def short_runs(self, uploads, wanted, machines):
+        return [run for run, places in self.copies(uploads).items() if not places]
+
     def census(self, uploads, wanted, when, machines=None, **patience):
         """Ceph makes the copies. Every acknowledged run must be in the bucket."""
         super().census(uploads, 1, when, **patience)

@@ -8,6 +8,7 @@ import threading
 import time
 from pathlib import Path
 
+import copy_count
 from api import Transport
 from machine import CLIENTS_ADDRESS, HTTP_PORT, OPERATORS_ADDRESS, ZOOKEEPER_PORT, Machine, sh
 from record import now
@@ -145,11 +146,14 @@ class Lab:
         disks = {machine.name: machine.contents(in_use) for machine in machines or self.machines}
         return {run: {name for name, disk in disks.items() if not disk.isdisjoint(tars)} for run, tars in uploads.items()}
 
+    def short_runs(self, uploads, wanted, machines):
+        return copy_count.short_runs(machines or self.machines, uploads.items(), wanted, self.strict)
+
     def census(self, uploads, wanted, when, machines=None, patience_seconds=PATIENCE_SECONDS):
         """Looks at the disks until each of these runs has `wanted` good copies, and records how long that took."""
         start = now()
         while True:
-            short = [run for run, names in self.copies(uploads, machines, self.strict).items() if len(names) < wanted]
+            short = self.short_runs(uploads, wanted, machines)
             if not short or now() >= start + patience_seconds:
                 break
             time.sleep(0.5)

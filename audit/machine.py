@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 import stored
+from copy_count import File
 
 HTTP_PORT, ZOOKEEPER_PORT = 7700, 7800
 NETWORK = "10.213.0"
@@ -165,15 +166,25 @@ class Machine:
 
     def digests_in(self, files):
         """Those of every tar in these files. A file's name is the node's affair."""
+        return {digest for file in self._versions(files) for digest in self.digests_of(file) or ()}
+
+    def listing(self, in_use):
+        return self._versions(self.files_in_use() if in_use else self.files())
+
+    @staticmethod
+    def _versions(paths):
         found = set()
-        for path in files:
+        for path in paths:
             with contextlib.suppress(FileNotFoundError):
                 facts = path.stat()
-                key = path, facts.st_ino, facts.st_mtime_ns, facts.st_size
-                if key not in self._hashes:
-                    self._hashes[key] = stored.digests_in(path.read_bytes()) if stored.may_hold_tars(path) else ()
-                found.update(self._hashes[key])
+                found.add(File(path, (facts.st_ino, facts.st_mtime_ns, facts.st_size)))
         return found
+
+    def digests_of(self, file):
+        with contextlib.suppress(FileNotFoundError):
+            if file not in self._hashes:
+                self._hashes[file] = stored.digests_in(file.path.read_bytes()) if stored.may_hold_tars(file.path) else ()
+        return self._hashes.get(file)
 
     def run(self, *command):
         """Runs a command on this machine's side of the network."""

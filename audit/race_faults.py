@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import copy_count
 import race_clients
 import race_nights
 from race_clients import Client, answered, now, version_of
@@ -338,8 +339,7 @@ class Faults:
         """Looks for these uploads' bytes on the disks themselves."""
         start = now()
         while True:
-            disks = [machine.contents(in_use=True) for machine in machines or self.lab.machines]
-            short = [upload["run"] for upload in uploads if sum(upload["tar"] in disk for disk in disks) < wanted]
+            short = copy_count.short_runs(machines or self.lab.machines, [(it["run"], {it["tar"]}) for it in uploads], wanted, in_use=True)
             if not short or now() >= start + patience:
                 return self.record.write(op="census", rule=rule, when=when, wanted=wanted, runs=len(uploads), short=short[:20], start=start, end=now())
             time.sleep(1)
