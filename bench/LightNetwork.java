@@ -37,10 +37,6 @@ final class LightNetwork {
       return HttpJson.MAPPER.readValue(body, type);
     }
 
-    @Override
-    public boolean clientHasGone() {
-      return false;
-    }
   }
 
   void serve(String node, List<PeerEndpoint> endpoints) {

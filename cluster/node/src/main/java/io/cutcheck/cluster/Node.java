@@ -332,10 +332,6 @@ public final class Node implements AutoCloseable {
         : Optional.of(coordination.whyNotReady() + log.initAdvice().map(". "::concat).orElse(""));
   }
 
-  public Routes routes() {
-    return routes;
-  }
-
   private NodeStatus status() {
     return NodeStatus.of(ready(), coordination, log.status(), store.status(), services.jobs());
   }

@@ -168,11 +168,6 @@ public final class ClusterClient implements AutoCloseable {
     return json(servers.send("POST", path, body));
   }
 
-  /** Checks a stored run against another suite. */
-  public void check(String run, String suite) throws IOException, InterruptedException {
-    json(servers.send("PUT", runPath(run) + "/checks/" + escape(suite), noBody()));
-  }
-
   /**
    * The report as it stands when nothing in it is running, or after so many seconds. That of a run
    * which was stored and then rejected has {@code rejected}, and no verdicts.
@@ -251,21 +246,6 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  /** Asks one query of a stored run and waits for its final verdict. */
-  public ObjectNode ask(String run, String query) throws IOException, InterruptedException {
-    String body = JSON.createObjectNode().put("query", query).toString();
-    String wait = "?wait=" + POLL_SECONDS;
-    var response = servers.send("POST", runPath(run) + "/queries" + wait, ofString(body));
-    ObjectNode verdict = json(response);
-    while (isRunning(verdict)) {
-      // Posting it again would resume a query that someone has cancelled.
-      String location = response.headers().firstValue("Location").orElseThrow();
-      verdict =
-          get(runPath(run) + "/queries" + location.substring(location.lastIndexOf('/')) + wait);
-    }
-    return verdict;
-  }
-
   /** Stops what is unfinished of a run's check. Asking for the check again resumes it. */
   public void cancelCheck(String run, String suite) throws IOException, InterruptedException {
     json(servers.send("DELETE", runPath(run) + "/checks/" + escape(suite), noBody()));
@@ -286,13 +266,10 @@ public final class ClusterClient implements AutoCloseable {
     return get(runPath(run));
   }
 
-  /** Checks every run that is now in the batch against the suite. */
-  public ObjectNode checkBatch(String batch, String suite)
-      throws IOException, InterruptedException {
-    return checkBatch(batch, suite, false);
-  }
-
-  /** The same, for a suite that may be {@linkplain UploadOptions#altered altered}. */
+  /**
+   * Checks every run that is now in the batch against the suite, which may be {@linkplain
+   * UploadOptions#altered altered}.
+   */
   public ObjectNode checkBatch(String batch, String suite, boolean altered)
       throws IOException, InterruptedException {
     var parameters = new QueryString().add("altered", altered ? true : null);

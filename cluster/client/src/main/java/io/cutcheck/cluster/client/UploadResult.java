@@ -38,11 +38,7 @@ public sealed interface UploadResult {
    * @param warnings those of this upload, if other files lay beside the logs the first time
    * @param sha256 that of the stored run, or null if it is not known
    */
-  record Stored(boolean created, List<String> warnings, String sha256) implements UploadResult {
-    public Stored(boolean created) {
-      this(created, List.of(), null);
-    }
-  }
+  record Stored(boolean created, List<String> warnings, String sha256) implements UploadResult {}
 
   /** The logs break a rule. The report has the keys {@code run} and {@code rejected}. */
   record Rejected(ObjectNode report) implements UploadResult {}

@@ -1,12 +1,10 @@
 package io.cutcheck.cluster.keeper;
 
 import io.cutcheck.cluster.catalog.RowConversion;
-import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Where a cluster's first rows come from. The leader asks it for as long as there is no block. */
 public interface InitialRows {
@@ -35,8 +33,6 @@ public interface InitialRows {
   interface Target {
     /** The transaction's position is 0, and it sees all earlier ones. It is held in memory. */
     void write(Consumer<Transaction> work) throws IOException, InterruptedException;
-
-    <T> T read(Function<Rows, T> look) throws IOException, InterruptedException;
   }
 
   /**

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -152,9 +151,7 @@ final class LogNode {
       Optional<Map<String, String>> values =
           SimulatedNetwork.match(endpoint.pattern(), exchange.getRequestURI().toString());
       if (values.isPresent() && endpoint.method().equals(exchange.getRequestMethod())) {
-        return endpoint
-            .handler()
-            .handle(new SimulatedNetwork.Delivered(values.get(), body, new AtomicBoolean()));
+        return endpoint.handler().handle(new SimulatedNetwork.Delivered(values.get(), body));
       }
     }
     throw new IOException("there is no such call");

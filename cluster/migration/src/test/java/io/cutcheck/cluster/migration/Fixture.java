@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZKUtil;
@@ -145,11 +144,6 @@ final class Fixture implements AutoCloseable {
         var tx = new Transaction(rows, 0);
         work.accept(tx);
         rows.apply(tx.changes());
-      }
-
-      @Override
-      public <T> T read(Function<Rows, T> look) {
-        return look.apply(rows);
       }
     };
   }

@@ -257,7 +257,6 @@ public final class HttpCall implements PeerEndpoint.Request {
    * Whether the client has closed its connection. Jetty does not read while a request is being
    * handled, so this does.
    */
-  @Override
   public boolean clientHasGone() {
     finishReading();
     try {

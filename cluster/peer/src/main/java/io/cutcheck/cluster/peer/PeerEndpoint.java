@@ -20,9 +20,6 @@ public record PeerEndpoint(String method, String pattern, Handler handler) {
     long number(String key, long otherwise);
 
     <T> T json(Class<T> type, int mostBytes) throws IOException;
-
-    /** Whether the caller has hung up. Only the thread that handles the call may ask. */
-    boolean clientHasGone();
   }
 
   /**

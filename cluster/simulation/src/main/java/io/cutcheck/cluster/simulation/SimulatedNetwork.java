@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** Carries calls between simulated nodes, with delays, cut links and lost messages. */
@@ -30,8 +29,7 @@ public final class SimulatedNetwork {
   private static final String NO_SUCH_CALL = "there is no such call";
 
   /** A request as an endpoint sees it. */
-  public record Delivered(Map<String, String> values, byte[] body, AtomicBoolean hungUp)
-      implements PeerEndpoint.Request {
+  public record Delivered(Map<String, String> values, byte[] body) implements PeerEndpoint.Request {
     @Override
     public String name(String key) {
       return values.get(key);
@@ -45,11 +43,6 @@ public final class SimulatedNetwork {
     @Override
     public <T> T json(Class<T> type, int mostBytes) throws IOException {
       return HttpJson.MAPPER.readValue(body, type);
-    }
-
-    @Override
-    public boolean clientHasGone() {
-      return hungUp.get();
     }
   }
 
@@ -121,7 +114,7 @@ public final class SimulatedNetwork {
       }
     }
     SimulatedNode callee = cluster.node(to);
-    var hungUp = new AtomicBoolean();
+
     if (!caller.isKilled()) {
       if (callee == null || callee.isKilled()) {
         throw new ConnectException("connection refused");
@@ -129,17 +122,9 @@ public final class SimulatedNetwork {
       if (isLost()) {
         throw new IOException("connection reset");
       }
-      callee
-          .tasks()
-          .once(path, () -> replies.add(answer(caller, callee, path, body, silence, hungUp)));
+      callee.tasks().once(path, () -> replies.add(answer(caller, callee, path, body, silence)));
     }
-    Reply reply;
-    try {
-      reply = cluster.clock().await(silence, replies::poll);
-    } finally {
-      // The callee does not hear of it over a link that is cut.
-      hungUp.set(!cuts.contains(List.of(caller.id(), to)));
-    }
+    Reply reply = cluster.clock().await(silence, replies::poll);
     if (reply == null) {
       throw new SocketTimeoutException("no answer in " + silence);
     }
@@ -154,18 +139,13 @@ public final class SimulatedNetwork {
   }
 
   private Reply answer(
-      SimulatedNode caller,
-      SimulatedNode callee,
-      String path,
-      byte[] body,
-      Duration silence,
-      AtomicBoolean hungUp) {
+      SimulatedNode caller, SimulatedNode callee, String path, byte[] body, Duration silence) {
     try {
       for (PeerEndpoint endpoint : callee.endpoints()) {
         Optional<Map<String, String>> values = match(endpoint.pattern(), path);
         if (values.isPresent() && endpoint.method().equals(body == null ? "GET" : "POST")) {
           return new Reply(
-              switch (endpoint.handler().handle(new Delivered(values.get(), body, hungUp))) {
+              switch (endpoint.handler().handle(new Delivered(values.get(), body))) {
                 case null -> InputStream.nullInputStream();
                 case PeerEndpoint.Download download -> stream(download, callee, caller, silence);
                 case byte[] bytes -> new ByteArrayInputStream(bytes);

@@ -9,7 +9,6 @@ import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A small table of things that an admin makes and removes, but never changes. Both are in the audit
@@ -32,10 +31,6 @@ final class NamedRows<V> {
 
   List<V> all(Rows rows) {
     return things.values(rows).toList();
-  }
-
-  Optional<V> get(Rows rows, String name) {
-    return things.get(rows, name);
   }
 
   Creation create(Transaction tx, Call call, String name, V thing) {

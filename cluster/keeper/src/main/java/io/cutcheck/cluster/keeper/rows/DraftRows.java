@@ -113,7 +113,6 @@ public final class DraftRows implements AutoCloseable, InitialRows.Target {
         });
   }
 
-  @Override
   public <T> T read(Function<Rows, T> look) throws IOException, InterruptedException {
     return view(view -> look.apply(view.rows()));
   }
