@@ -196,6 +196,23 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheMigrationConvertsRowsAndOnlyTheNodeKnowsOfIt() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..cluster.migration..")
+        .should()
+        .callConstructorWhere(target(owner(nameMatching(".*\\.RowConversion"))))
+        .check(PRODUCT);
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..cluster.migration..", "io.cutcheck.cluster")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("..cluster.migration..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void zooKeeperStaysBehindItsModules() {
     noClasses()
         .that()

@@ -14,7 +14,8 @@ final class RowConversions {
       Stream.of(
               List.of(MissingRequesters.CONVERSION, MissingPrefixes.CONVERSION),
               OwnedJobs.CONVERSIONS,
-              List.of(StrayMembers.CONVERSION, UnlistedLosses.CONVERSION))
+              List.of(StrayMembers.CONVERSION, UnlistedLosses.CONVERSION),
+              List.of(UnknownKeepers.CONVERSION, UnnamedHooks.CONVERSION))
           .flatMap(List::stream)
           .toList();
 

@@ -12,13 +12,19 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
 import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.catalog.lifecycle.Pin;
+import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.queue.AskCheck;
 import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.catalog.team.Announce;
+import io.cutcheck.cluster.catalog.team.HookEvent;
+import io.cutcheck.cluster.catalog.team.HookRow;
+import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.catalog.team.TokenRow;
 import io.cutcheck.cluster.common.Prefixes;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -133,6 +139,40 @@ class RowConversionsTest {
     assertThat(old.problems()).isEmpty();
     assertThat(old.run(new DeleteRun(old.now(), "stray"))).isTrue();
     assertThat(old.stored("last").orElseThrow().batches()).containsExactly("again");
+  }
+
+  @Test
+  void aNodeThatVersion3ListedMayBeAKeeper() throws Exception {
+    NodeRow row = client.catalog.inspect(rows -> NodeRow.TABLE.get(rows, "n1")).orElseThrow();
+    ObjectNode json = CatalogCodec.MAPPER.valueToTree(row);
+    client.overwrite(NodeRow.TABLE.key("n1"), json.without("runsZooKeeper").toString());
+
+    client.catalog.upgrade(UnknownKeepers.CONVERSION);
+
+    assertThat(Client.NODES)
+        .filteredOn(id -> client.catalog.inspect(rows -> NodeRow.mayRunZooKeeper(rows, id)))
+        .containsExactly("n1");
+  }
+
+  @Test
+  void anEndThatVersion3HasAnnouncedIsNotAnnouncedAgain() throws Exception {
+    var hook =
+        new HookRow(
+            "all", URI.create("http://localhost"), "json", "", HookEvent.TYPES, Prefixes.ANY, null);
+    client.run(new HookRow.Create(client.now(), hook));
+    client.run(client.reject("r", "told"));
+    client.run(client.reject("r", "untold"));
+    long told = client.batch("told").orElseThrow().id();
+    client.overwrite(Announce.ANNOUNCED.key(told, HookEvent.BATCH_ENDED, ""), "true");
+
+    client.catalog.upgrade(UnnamedHooks.CONVERSION);
+
+    var end = new HookEvent(HookEvent.BATCH_ENDED, "", CatalogCodec.MAPPER.createObjectNode());
+    for (String batch : List.of("told", "untold")) {
+      client.run(new Announce(batch, client.batch(batch).orElseThrow().id(), List.of(end), true));
+      assertThat(client.catalog.inspect(new Outbox.Queues()::read).getFirst().state().waiting())
+          .isEqualTo("told".equals(batch) ? 0 : 1);
+    }
   }
 
   private void dropWishes() throws Exception {

@@ -25,7 +25,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that may go hold nothing that anybody needs. */
@@ -232,11 +231,9 @@ class DrainTest {
     return asked.call(() -> new Drains(asked.catalog(), asked.peers(), () -> servers).status());
   }
 
-  /** 3.0 did not record who runs a server. */
   @ParameterizedTest
-  @NullSource
   @ValueSource(booleans = {true, false})
-  void aKeeperThatIsDownMayGoOnlyOnceItHasBeenReplaced(Boolean wasKeeper) {
+  void aKeeperThatIsDownMayGoOnlyOnceItHasBeenReplaced(boolean wasKeeper) {
     SimulatedStores.play(
         1,
         Medium.BUCKET,
@@ -250,7 +247,7 @@ class DrainTest {
           stores.drain("k");
 
           DrainStatus status = status(cluster.node("n0"), 1);
-          boolean plain = Boolean.FALSE.equals(wasKeeper);
+          boolean plain = !wasKeeper;
           assertThat(status.mayGo()).isEqualTo(plain);
           assertThat(status.keepers()).isEqualTo(plain ? List.of() : List.of("k"));
 

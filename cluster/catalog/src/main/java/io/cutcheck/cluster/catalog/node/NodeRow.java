@@ -11,7 +11,6 @@ import java.util.Objects;
  *
  * @param incarnation its last session
  * @param works whether it stores and checks runs
- * @param runsZooKeeper null if 3.0 wrote the row
  */
 public record NodeRow(
     String id,
@@ -21,7 +20,7 @@ public record NodeRow(
     boolean works,
     int formatLevel,
     boolean up,
-    Boolean runsZooKeeper,
+    boolean runsZooKeeper,
     String machine,
     String address)
     implements Placed {

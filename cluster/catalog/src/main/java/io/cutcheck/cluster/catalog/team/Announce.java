@@ -19,7 +19,7 @@ public record Announce(String batch, long batchId, List<HookEvent> events, boole
   public static final int MOST_EVENTS = 16;
 
   /** By the batch's id, and the event's type and subject. For its end, the subject is the hook. */
-  static final Table<Boolean> ANNOUNCED = new Table<>("announced", Boolean.class);
+  public static final Table<Boolean> ANNOUNCED = new Table<>("announced", Boolean.class);
 
   @Override
   public Void apply(Transaction tx) {

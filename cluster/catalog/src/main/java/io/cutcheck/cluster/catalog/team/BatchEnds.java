@@ -13,7 +13,6 @@ import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * Some of the batches that have ended, and that a hook has yet to be told of. A batch has ended
@@ -56,16 +55,12 @@ public record BatchEnds(long after) implements Query<BatchEnds.Page> {
     }
   }
 
-  /** The hooks that want its end, and have not had it. Where 3.0 has told any, it names none. */
+  /** The hooks that want its end, and have not had it. */
   static List<HookRow> untold(Rows rows, BatchRow batch) {
-    Predicate<String> isTold =
-        hook -> Announce.ANNOUNCED.has(rows, batch.id(), HookEvent.BATCH_ENDED, hook);
     return HookRow.ROWS.all(rows).stream()
+        .filter(hook -> hook.wants(HookEvent.BATCH_ENDED, batch))
         .filter(
-            it ->
-                it.wants(HookEvent.BATCH_ENDED, batch)
-                    && !isTold.test(it.name())
-                    && !isTold.test(""))
+            hook -> !Announce.ANNOUNCED.has(rows, batch.id(), HookEvent.BATCH_ENDED, hook.name()))
         .toList();
   }
 
