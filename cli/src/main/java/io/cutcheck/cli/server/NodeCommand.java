@@ -8,10 +8,10 @@ import io.cutcheck.cli.options.StepCountConverter;
 import io.cutcheck.cluster.HeapWatchdog;
 import io.cutcheck.cluster.Node;
 import io.cutcheck.cluster.NodeSettings;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.ProtocolLog;
-import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
 import io.cutcheck.cluster.coordination.CoordinationOptions;
 import io.cutcheck.cluster.coordination.UnresolvedKeepers;
@@ -150,7 +150,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeSettings settings = settings();
-    Vitals.arm();
+    FatalErrors.arm();
     endIfKeeperAfterAll(coordination.unresolvedKeepers(settings.place()));
     try (var node = new Node(settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
@@ -175,7 +175,7 @@ public final class NodeCommand implements Callable<Integer> {
                     .awaitOwn()
                     .map(own -> "the keeper " + own + " is this node, but did not resolve at first")
                     .map(IllegalStateException::new)
-                    .ifPresent(why -> Vitals.lost(Thread.currentThread(), why));
+                    .ifPresent(why -> FatalErrors.lost(Thread.currentThread(), why));
               } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
               }

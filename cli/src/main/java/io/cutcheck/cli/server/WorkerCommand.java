@@ -4,9 +4,9 @@ import io.cutcheck.cli.UsageError;
 import io.cutcheck.cli.options.HttpUrlConverter;
 import io.cutcheck.cli.options.ServerOptions;
 import io.cutcheck.cluster.HeapWatchdog;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.S3Location;
-import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.s3.S3Service;
 import io.cutcheck.cluster.worker.Worker;
 import io.cutcheck.cluster.worker.WorkerSettings;
@@ -84,7 +84,7 @@ public final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     WorkerSettings settings = settings();
     protocolLog.ifPresent(folder -> ProtocolLog.start(folder, settings.name()));
-    Vitals.arm();
+    FatalErrors.arm();
     try (var worker = new Worker(settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(worker, settings.scratch())));
       HeapWatchdog.start(worker::isInTouch);

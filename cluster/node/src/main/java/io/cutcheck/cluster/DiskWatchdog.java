@@ -1,6 +1,6 @@
 package io.cutcheck.cluster;
 
-import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.store.RunStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -45,14 +45,14 @@ final class DiskWatchdog implements AutoCloseable {
       Thread.ofPlatform()
           .name("disk probe")
           .daemon()
-          .uncaughtExceptionHandler(Vitals::lost)
-          .unstarted(Vitals.outlastingFullHeap(this::probe));
+          .uncaughtExceptionHandler(FatalErrors::lost)
+          .unstarted(FatalErrors.outlastingFullHeap(this::probe));
   private final Thread counter =
       Thread.ofPlatform()
           .name("disk watchdog")
           .daemon()
-          .uncaughtExceptionHandler(Vitals::lost)
-          .unstarted(Vitals.outlastingFullHeap(this::count));
+          .uncaughtExceptionHandler(FatalErrors::lost)
+          .unstarted(FatalErrors.outlastingFullHeap(this::count));
   private volatile String lastFailure;
   private volatile String fault;
 

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster;
 
-import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.common.FatalErrors;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -37,7 +37,7 @@ public final class HeapWatchdog {
     Thread.ofPlatform()
         .name("heap watchdog")
         .daemon()
-        .uncaughtExceptionHandler(Vitals::lost)
+        .uncaughtExceptionHandler(FatalErrors::lost)
         .start(new HeapWatchdog(() -> answersInTime(works))::watch);
   }
 

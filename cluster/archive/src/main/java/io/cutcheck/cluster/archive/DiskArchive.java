@@ -34,7 +34,7 @@ public final class DiskArchive implements LogArchive {
 
   private final Clock clock;
   private final HolderDirectory holders;
-  private final SnapshotShelf shelf;
+  private final SnapshotFolder shelf;
   private final SnapshotFetcher snapshots;
   private final LocalHolder own;
   private final HolderChoice choice;
@@ -46,7 +46,7 @@ public final class DiskArchive implements LogArchive {
   private DiskArchive(Path folder, Peers peers, BackgroundTasks tasks) throws IOException {
     clock = tasks.clock();
     holders = new HolderDirectory(peers, tasks, this::own);
-    shelf = SnapshotShelf.open(folder.resolve("snapshots"));
+    shelf = SnapshotFolder.open(folder.resolve("snapshots"));
     snapshots = new SnapshotFetcher(holders, shelf);
     var log = new HolderLog(folder.resolve("log"), tasks.random());
     own =

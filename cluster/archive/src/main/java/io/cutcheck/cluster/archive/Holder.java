@@ -57,10 +57,10 @@ interface Holder {
 
   Inventory inventory() throws IOException;
 
-  /** See {@link Ancestry#reach}. */
+  /** See {@link ChainWalker#reach}. */
   Optional<BlockId> reach(BlockId id) throws IOException;
 
-  /** See {@link Ancestry#read}. */
+  /** See {@link ChainWalker#read}. */
   List<LogBlock> read(long from, BlockId upTo, boolean backwards) throws IOException;
 
   /**

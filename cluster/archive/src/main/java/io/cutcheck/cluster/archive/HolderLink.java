@@ -48,7 +48,7 @@ final class HolderLink {
     try {
       queue.add(new Waiting(block, listener));
       queuedBytes += block.encoded().length;
-      while (queuedBytes > Ancestry.CHUNK_BYTES) {
+      while (queuedBytes > ChainWalker.CHUNK_BYTES) {
         Waiting dropped = queue.remove();
         queuedBytes -= dropped.block().encoded().length;
         var behind = new Unavailable(node.id() + " has fallen behind");

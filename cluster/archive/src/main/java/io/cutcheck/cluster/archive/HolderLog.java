@@ -30,13 +30,13 @@ final class HolderLog {
   private final ReentrantLock writing = new ReentrantLock();
 
   /** Only what has been synced. Replaced as a whole, so that readers never wait for a sync. */
-  private volatile List<Stretch> stretches = List.of();
+  private volatile List<BlockRange> stretches = List.of();
 
   /** By segment, what follows its last sound block. */
   private final Map<Path, Holder.Damage> damage = new ConcurrentSkipListMap<>();
 
   /** The stretch that new blocks may extend, or null. */
-  private Stretch tail;
+  private BlockRange tail;
 
   HolderLog(Path folder, RandomGenerator random) throws IOException {
     this.folder = folder;
@@ -47,7 +47,7 @@ final class HolderLog {
     }
   }
 
-  List<Stretch> stretches() {
+  List<BlockRange> stretches() {
     return stretches;
   }
 
@@ -60,7 +60,7 @@ final class HolderLog {
 
   Optional<BlockId> newest(long cluster) {
     return stretches.stream()
-        .map(Stretch::last)
+        .map(BlockRange::last)
         .filter(last -> last.cluster() == cluster)
         .max(Comparator.comparingLong(BlockId::position));
   }
@@ -96,15 +96,15 @@ final class HolderLog {
   }
 
   private void extend(List<LogBlock> chain) throws IOException {
-    Stretch old = tail;
+    BlockRange old = tail;
     tail = null;
     boolean fits =
         old != null
             && old.last().equals(chain.getFirst().previous())
-            && old.end() < Segments.FULL_BYTES;
-    Stretch written;
+            && old.end() < LogSegments.FULL_BYTES;
+    BlockRange written;
     try {
-      written = fits ? Segments.append(old, chain) : newSegment(chain);
+      written = fits ? LogSegments.append(old, chain) : newSegment(chain);
     } catch (NoSuchFileException removed) {
       rescanAll();
       throw removed;
@@ -115,7 +115,7 @@ final class HolderLog {
 
   /** Adds an unbroken chain that fills a gap. */
   void insert(List<LogBlock> chain) throws IOException {
-    Stretch written = newSegment(chain);
+    BlockRange written = newSegment(chain);
     writing.lock();
     try {
       replace(written.file(), List.of(written));
@@ -124,12 +124,12 @@ final class HolderLog {
     }
   }
 
-  private Stretch newSegment(List<LogBlock> chain) throws IOException {
+  private BlockRange newSegment(List<LogBlock> chain) throws IOException {
     BlockId after = chain.getFirst().previous();
     DurableFiles.createFolder(folder);
-    Path file = Files.createFile(folder.resolve(Segments.name(after, random.nextLong())));
+    Path file = Files.createFile(folder.resolve(LogSegments.name(after, random.nextLong())));
     try {
-      Stretch written = Segments.append(Stretch.empty(file, after, 0), chain);
+      BlockRange written = LogSegments.append(BlockRange.empty(file, after, 0), chain);
       DurableFiles.syncFolder(folder);
       return written;
     } catch (IOException e) {
@@ -139,9 +139,9 @@ final class HolderLog {
   }
 
   /** Damage that it meets is taken out of the index, so that it is fetched again. */
-  List<LogBlock> read(Stretch stretch, long from, long to) throws IOException {
+  List<LogBlock> read(BlockRange stretch, long from, long to) throws IOException {
     try {
-      return Segments.read(stretch, from, to);
+      return LogSegments.read(stretch, from, to);
     } catch (IOException e) {
       rescan(stretch.file());
       throw e;
@@ -158,11 +158,11 @@ final class HolderLog {
   void rescan(Path file) throws IOException {
     writing.lock();
     try {
-      List<Stretch> sound = List.of();
+      List<BlockRange> sound = List.of();
       Optional<Holder.Damage> rest = Optional.empty();
       try {
-        sound = Segments.scan(file, syncedBytes(file));
-        rest = Segments.damageAfter(file, sound);
+        sound = LogSegments.scan(file, syncedBytes(file));
+        rest = LogSegments.damageAfter(file, sound);
         if (sound.size() != 1 || sound.getFirst().end() != Files.size(file)) {
           LOG.info("{} has a torn or damaged part; what is needed is fetched again", file);
         }
@@ -170,13 +170,13 @@ final class HolderLog {
         LOG.debug("{} has gone", file);
         boolean wasTrimmed =
             !damage.containsKey(file) && stretches.stream().noneMatch(it -> it.file().equals(file));
-        rest = wasTrimmed ? Optional.empty() : Optional.of(Segments.wholeOf(file));
+        rest = wasTrimmed ? Optional.empty() : Optional.of(LogSegments.wholeOf(file));
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()) {
           throw e;
         }
         LOG.warn("{} can't be read, and is fetched again: {}", file, e.toString());
-        rest = Optional.of(Segments.wholeOf(file));
+        rest = Optional.of(LogSegments.wholeOf(file));
       }
       rest.ifPresentOrElse(found -> damage.put(file, found), () -> damage.remove(file));
       replace(file, sound);
@@ -191,8 +191,8 @@ final class HolderLog {
   /** The segments on the disk, and those that should be. */
   List<Path> files() throws IOException {
     return Stream.concat(
-            DurableFiles.list(folder).stream().filter(Segments::isSegment),
-            stretches.stream().map(Stretch::file))
+            DurableFiles.list(folder).stream().filter(LogSegments::isSegment),
+            stretches.stream().map(BlockRange::file))
         .distinct()
         .toList();
   }
@@ -203,7 +203,7 @@ final class HolderLog {
       writing.lock();
       try {
         long kept = Math.min(base.position() + 1, newest(base.cluster()).orElse(base).position());
-        if (Segments.startsBy(file, base)
+        if (LogSegments.startsBy(file, base)
             && stretches.stream()
                 .noneMatch(each -> each.file().equals(file) && each.last().position() >= kept)) {
           replace(file, List.of());
@@ -219,12 +219,12 @@ final class HolderLog {
   private int syncedBytes(Path file) {
     return stretches.stream()
         .filter(it -> it.file().equals(file))
-        .mapToInt(Stretch::end)
+        .mapToInt(BlockRange::end)
         .max()
         .orElse(0);
   }
 
-  private void replace(Path file, List<Stretch> found) {
+  private void replace(Path file, List<BlockRange> found) {
     stretches =
         Stream.concat(stretches.stream().filter(old -> !old.file().equals(file)), found.stream())
             .toList();

@@ -32,8 +32,8 @@ final class LocalHolder implements Holder {
 
   private final HolderLog log;
   private final HolderNames names;
-  private final Ancestry ancestry;
-  private final SnapshotShelf shelf;
+  private final ChainWalker ancestry;
+  private final SnapshotFolder shelf;
   private final SnapshotFetcher snapshots;
   private final HolderDirectory holders;
   private final Clock clock;
@@ -44,12 +44,12 @@ final class LocalHolder implements Holder {
   LocalHolder(
       HolderLog log,
       HolderNames names,
-      SnapshotShelf shelf,
+      SnapshotFolder shelf,
       SnapshotFetcher snapshots,
       HolderDirectory holders) {
     this.log = log;
     this.names = names;
-    this.ancestry = new Ancestry(log);
+    this.ancestry = new ChainWalker(log);
     this.shelf = shelf;
     this.snapshots = snapshots;
     this.holders = holders;

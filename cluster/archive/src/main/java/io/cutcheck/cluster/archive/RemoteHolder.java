@@ -32,7 +32,7 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
   private static final int SMALL_BYTES = 4 << 10;
 
   /** A chunk and one more block, in Base64. */
-  private static final int LARGE_BYTES = 2 * (Ancestry.CHUNK_BYTES + LogBlock.MOST_BYTES);
+  private static final int LARGE_BYTES = 2 * (ChainWalker.CHUNK_BYTES + LogBlock.MOST_BYTES);
 
   record Chunk(List<byte[]> blocks) {
     static Chunk of(List<LogBlock> blocks) {
@@ -60,7 +60,7 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
 
   record TrimRequest(Snapshot newer, Snapshot older) {}
 
-  static List<PeerEndpoint> endpoints(Holder own, SnapshotShelf shelf) {
+  static List<PeerEndpoint> endpoints(Holder own, SnapshotFolder shelf) {
     return List.of(
         PeerEndpoint.post(
             PUT,
@@ -102,7 +102,7 @@ record RemoteHolder(Peers peers, Member node) implements Holder {
     }
   }
 
-  private static PeerEndpoint.Download download(SnapshotShelf shelf, String hash)
+  private static PeerEndpoint.Download download(SnapshotFolder shelf, String hash)
       throws IOException {
     return shelf.list().stream()
         .filter(snapshot -> snapshot.file().hash().equals(hash))

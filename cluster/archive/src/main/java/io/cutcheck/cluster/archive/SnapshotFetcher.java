@@ -16,12 +16,12 @@ final class SnapshotFetcher {
   private record Failure(Snapshot snapshot, IOException cause) {}
 
   private final HolderDirectory holders;
-  private final SnapshotShelf shelf;
+  private final SnapshotFolder shelf;
   private final ReentrantLock fetching = new ReentrantLock();
   private final AtomicBoolean pulling = new AtomicBoolean();
   private final AtomicReference<Failure> failedPull = new AtomicReference<>();
 
-  SnapshotFetcher(HolderDirectory holders, SnapshotShelf shelf) {
+  SnapshotFetcher(HolderDirectory holders, SnapshotFolder shelf) {
     this.holders = holders;
     this.shelf = shelf;
   }

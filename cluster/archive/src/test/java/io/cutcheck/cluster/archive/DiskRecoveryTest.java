@@ -212,7 +212,8 @@ class DiskRecoveryTest {
           assertThat(other.isBlank(cluster.node("c").peers().all())).isFalse();
           assertThat(TestRows.load(other, other.survey(ANY))).containsExactly(8L, 9L);
           for (TestDisk disk : nodes.disks.values()) {
-            Files.deleteIfExists(new SnapshotShelf(disk.folder().resolve("snapshots")).fileOf(old));
+            Files.deleteIfExists(
+                new SnapshotFolder(disk.folder().resolve("snapshots")).fileOf(old));
           }
           assertThat(other.survey(ANY).last()).isEmpty();
         });
@@ -233,7 +234,7 @@ class DiskRecoveryTest {
           nodes.startWith("a", TestDisk.blank());
           cluster.network().heal();
           for (TestDisk disk : nodes.disks.values()) {
-            var shelf = new SnapshotShelf(disk.folder().resolve("snapshots"));
+            var shelf = new SnapshotFolder(disk.folder().resolve("snapshots"));
             if (shelf.has(leader.head.snapshots().getFirst())) {
               TestDisk.damage(shelf.fileOf(leader.head.snapshots().getFirst()), cluster.random());
             }
@@ -382,15 +383,16 @@ class DiskRecoveryTest {
         1,
         cluster -> {
           Path file = TestDisk.blank().folder().resolve("heard");
-          SightingFile heard = SightingFile.open(file, cluster.start("a", "").tasks());
+          LogPositionFile heard = LogPositionFile.open(file, cluster.start("a", "").tasks());
           heard.hear(new LogPosition(1, 9, 77));
           heard.hear(new LogPosition(1, 8, 66));
           cluster.clock().sleep(Duration.ofMillis(5001));
 
           var tasks = cluster.start("a", "").tasks();
-          assertThat(SightingFile.open(file, tasks).newest()).contains(new LogPosition(1, 9, 77));
+          assertThat(LogPositionFile.open(file, tasks).newest())
+              .contains(new LogPosition(1, 9, 77));
           for (byte[] damaged : EncodingsTest.everyDamage(Files.readAllBytes(file))) {
-            assertThat(SightingFile.open(Files.write(file, damaged), tasks).newest()).isEmpty();
+            assertThat(LogPositionFile.open(Files.write(file, damaged), tasks).newest()).isEmpty();
           }
         });
   }

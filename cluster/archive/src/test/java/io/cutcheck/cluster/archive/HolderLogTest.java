@@ -35,7 +35,7 @@ class HolderLogTest {
       }
     }
 
-    var ancestry = new Ancestry(open());
+    var ancestry = new ChainWalker(open());
     var read = new ArrayList<LogBlock>();
     while (read.size() < large.size()) {
       read.addAll(ancestry.read(read.size() + 1, large.getLast().id(), false));
@@ -127,7 +127,7 @@ class HolderLogTest {
     LogBlock loser = TestBlocks.after(chain.get(1), new byte[1]);
     log.append(List.of(chain.get(0), chain.get(1), loser));
     log.append(List.of(chain.get(3)));
-    var ancestry = new Ancestry(log);
+    var ancestry = new ChainWalker(log);
     assertThat(ancestry.reach(chain.get(3).id())).contains(chain.get(2).id());
 
     log.insert(List.of(chain.get(2)));
@@ -177,15 +177,15 @@ class HolderLogTest {
   /** The index of the block whose record has this byte. */
   private int recordAt(int offset) {
     int index = 0;
-    for (int end = Segments.recordBytes(chain.getFirst()); end <= offset; ) {
-      end += Segments.recordBytes(chain.get(++index));
+    for (int end = LogSegments.recordBytes(chain.getFirst()); end <= offset; ) {
+      end += LogSegments.recordBytes(chain.get(++index));
     }
     return index;
   }
 
   private static List<LogBlock> all(HolderLog log) throws IOException {
     var blocks = new ArrayList<LogBlock>();
-    for (Stretch stretch : log.stretches()) {
+    for (BlockRange stretch : log.stretches()) {
       blocks.addAll(log.read(stretch, stretch.after().position() + 1, stretch.last().position()));
     }
     return blocks;

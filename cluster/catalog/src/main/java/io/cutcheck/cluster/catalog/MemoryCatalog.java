@@ -2,7 +2,7 @@ package io.cutcheck.cluster.catalog;
 
 import io.cutcheck.cluster.catalog.cluster.FormatUpgrade;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
-import io.cutcheck.cluster.catalog.order.WorkOff;
+import io.cutcheck.cluster.catalog.order.DueWork;
 import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Unavailable;
 import java.util.List;
@@ -37,10 +37,10 @@ public final class MemoryCatalog implements Catalog {
   @Override
   public <R> R execute(Command<R> command) throws Unavailable {
     Answer answer = commit(overTheWire(Envelope.of(command), Envelope.class)::execute);
-    while (inspect(WorkOff::isDue)) {
+    while (inspect(DueWork::isDue)) {
       commit(
           tx -> {
-            WorkOff.step(tx);
+            DueWork.step(tx);
             return null;
           });
     }

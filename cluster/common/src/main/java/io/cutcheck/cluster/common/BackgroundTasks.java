@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node's background work on virtual threads. No failure ends a repeated task, and closing
- * interrupts all tasks. An {@link Error} in any other task is for {@link Vitals}: what that task
- * left undone, nothing would do.
+ * interrupts all tasks. An {@link Error} in any other task is for {@link FatalErrors}: what that
+ * task left undone, nothing would do.
  *
  * <p>It also carries the clock and the random numbers that this work uses, so that a simulation can
  * replace all three together.
@@ -40,7 +40,7 @@ public final class BackgroundTasks implements AutoCloseable {
   public BackgroundTasks() {
     this(
         Clock.SYSTEM,
-        Thread.ofVirtual().uncaughtExceptionHandler(Vitals::uncaught).factory(),
+        Thread.ofVirtual().uncaughtExceptionHandler(FatalErrors::uncaught).factory(),
         Thread.ofPlatform().daemon().name("native").factory(),
         new Random());
   }
@@ -90,7 +90,7 @@ public final class BackgroundTasks implements AutoCloseable {
     } catch (RejectedExecutionException stopping) {
       LOG.debug("{} is not started: the node is stopping", name);
     } catch (OutOfMemoryError e) {
-      Vitals.lost(Thread.currentThread(), e);
+      FatalErrors.lost(Thread.currentThread(), e);
       throw e;
     }
   }
@@ -122,7 +122,7 @@ public final class BackgroundTasks implements AutoCloseable {
     try {
       return attempt(name, task);
     } catch (Error e) {
-      Vitals.requireRecoverable(e);
+      FatalErrors.requireRecoverable(e);
       report(name, new IllegalStateException("a round ended in " + e, e));
       return false;
     }

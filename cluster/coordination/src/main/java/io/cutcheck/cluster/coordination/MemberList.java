@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
-import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,7 +120,7 @@ public final class MemberList {
     } catch (RuntimeException e) {
       LOG.error("a listener failed on a change of members", e);
     } catch (Error e) {
-      Vitals.lost(Thread.currentThread(), e); // The executor would swallow it, and the news.
+      FatalErrors.lost(Thread.currentThread(), e); // The executor would swallow it, and the news.
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.coordination;
 
-import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.peer.Member;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +54,7 @@ final class MembershipWatcher implements AutoCloseable {
       Thread.ofPlatform()
           .name("membership")
           .daemon()
-          .uncaughtExceptionHandler(Vitals::lost)
+          .uncaughtExceptionHandler(FatalErrors::lost)
           .unstarted(this::run);
   private final BooleanSupplier runsServer;
   private volatile Member self;

@@ -3,7 +3,7 @@ package io.cutcheck.cluster.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.common.FreePorts;
-import io.cutcheck.cluster.zookeeper.History.Mark;
+import io.cutcheck.cluster.zookeeper.ServerHistory.Mark;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +45,7 @@ class ForeignVoteTest {
     ServerStatus own = disk(founders, 1);
     for (long mark : List.of(1, 2)) {
       var others = Map.of(servers.get(1), own, servers.get(2), disk(later, mark));
-      assertThat(new Survey(servers.getFirst(), own, others, founders).knowsOf(later))
+      assertThat(new EnsembleSurvey(servers.getFirst(), own, others, founders).knowsOf(later))
           .isEqualTo(mark == 1);
     }
   }
@@ -57,7 +57,7 @@ class ForeignVoteTest {
   }
 
   private static ServerStatus disk(Ensemble ensemble, long mark) {
-    var history = new History(List.of(new Mark(mark, EPOCH + 1, 0)), EPOCH + 9);
+    var history = new ServerHistory(List.of(new Mark(mark, EPOCH + 1, 0)), EPOCH + 9);
     return new ServerStatus(Phase.JOINING, EPOCH + 9, 1, ensemble, ensemble, 0, history, true);
   }
 }

@@ -176,7 +176,7 @@ class SessionEndTest {
           try (DataDirectory disk = DataDirectory.open(keeper, founders)) {
             if (!marked) {
               DataTree tree = disk.database().getDataTree();
-              tree.deleteNode(History.PATH, tree.lastProcessedZxid);
+              tree.deleteNode(ServerHistory.PATH, tree.lastProcessedZxid);
               disk.log().save(tree, disk.database().getSessionWithTimeOuts(), false);
             }
             disk.updateEpochs(old -> old.inEpoch(100, old.epochZxid()));

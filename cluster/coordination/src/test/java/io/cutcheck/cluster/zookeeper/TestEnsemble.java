@@ -181,20 +181,26 @@ final class TestEnsemble implements AutoCloseable {
         .isPresent();
   }
 
-  /** The first of a leader's two writes to the {@link History}, once the present one's are made. */
+  /**
+   * The first of a leader's two writes to the {@link ServerHistory}, once the present one's are
+   * made.
+   */
   void leaveUnconfirmedMark(int... through) {
     Work<Stat> mark =
         session -> {
           Stat read = new Stat();
-          var marks = new ArrayList<>(History.decode(session.getData(History.PATH, false, read)));
+          var marks =
+              new ArrayList<>(
+                  ServerHistory.decode(session.getData(ServerHistory.PATH, false, read)));
           if (marks.getLast().id() == 1) {
             return read;
           }
           if (marks.getLast().zxid() == 0) {
             throw new IOException("the leader is still marking");
           }
-          marks.add(new History.Mark(1, 0, 0));
-          return session.setData(History.PATH, History.encode(marks), read.getVersion());
+          marks.add(new ServerHistory.Mark(1, 0, 0));
+          return session.setData(
+              ServerHistory.PATH, ServerHistory.encode(marks), read.getVersion());
         };
     Eventually.holds("a mark", () -> inSession(through, mark).isPresent());
   }

@@ -8,8 +8,8 @@ import io.cutcheck.cluster.catalog.queue.ValidationJob;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.CrashPoint;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.common.InjectedFailure;
-import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Relay;
 import io.cutcheck.cluster.scheduling.WorkClass;
@@ -228,7 +228,7 @@ final class JobAttempt {
    * alone. Trouble with a disk or the network is never the question's.
    */
   private synchronized void failAt(int at, Throwable problem) {
-    Vitals.requireRecoverable(problem);
+    FatalErrors.requireRecoverable(problem);
     Question question = suite.questions().get(at);
     boolean passing =
         problem instanceof UncheckedIOException || problem instanceof CancellationException;

@@ -5,7 +5,7 @@ import io.cutcheck.cluster.archive.DamagedData;
 import io.cutcheck.cluster.archive.DiskArchive;
 import io.cutcheck.cluster.archive.LogArchive;
 import io.cutcheck.cluster.archive.LogPosition;
-import io.cutcheck.cluster.archive.SightingFile;
+import io.cutcheck.cluster.archive.LogPositionFile;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.cluster.ReceiptAlarm;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -119,7 +119,7 @@ public final class CatalogService implements AutoCloseable {
     var keeper = new KeeperEndpoints(context, election);
     keeper.addTo(calls);
     KeeperRows.serve(context);
-    heard = new HeardPosition(SightingFile.open(data.resolve("heard"), tasks), level);
+    heard = new HeardPosition(LogPositionFile.open(data.resolve("heard"), tasks), level);
     calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
     keepers = new KeeperSelector(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);

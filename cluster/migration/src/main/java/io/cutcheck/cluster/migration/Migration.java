@@ -29,10 +29,11 @@ import org.slf4j.LoggerFactory;
  * Upgrades the catalog of a version before 3.0. The leader of a cluster without blocks does it:
  *
  * <ol>
- *   <li>The {@link Preconditions} must hold, before and after it locks the old tree.
+ *   <li>The {@link UpgradePreconditions} must hold, before and after it locks the old tree.
  *   <li>It streams the tree into rows, which the keeper stores as a snapshot.
  *   <li>It seals the tree, and marks the disks and the bucket. There is no way back from the seal.
- *   <li>Once block 1 is confirmed, the tree is deleted and the {@link Fingerprints} are read.
+ *   <li>Once block 1 is confirmed, the tree is deleted and the {@link FingerprintBackfill} are
+ *       read.
  * </ol>
  *
  * The tree stays whole until block 1, so after any failure the next leader simply begins again.
@@ -59,9 +60,9 @@ public final class Migration implements InitialRows {
   private final OldTree.Source trees;
   private final OldDisk disk;
   private final Optional<OldBucket> bucket;
-  private final Survey survey;
+  private final OldDiskSurvey survey;
   private final TreeCopies treeCopies;
-  private final Preconditions preconditions;
+  private final UpgradePreconditions preconditions;
   private final Duration retention;
   private final Peers peers;
   private final BackgroundTasks tasks;
@@ -85,13 +86,14 @@ public final class Migration implements InitialRows {
     this.retention = retention;
     this.peers = peers;
     this.tasks = tasks;
-    survey = new Survey(disk, trees, retention, peers);
+    survey = new OldDiskSurvey(disk, trees, retention, peers);
     treeCopies = new TreeCopies(server, survey);
-    preconditions = new Preconditions(survey, treeCopies, this.bucket, copies, tasks.clock());
+    preconditions =
+        new UpgradePreconditions(survey, treeCopies, this.bucket, copies, tasks.clock());
     until(
         "older nodes",
         () -> {
-          olderNodes = Preconditions.olderNodes(new OldCatalog(trees.current()));
+          olderNodes = UpgradePreconditions.olderNodes(new OldCatalog(trees.current()));
           return finished;
         });
   }
@@ -211,7 +213,7 @@ public final class Migration implements InitialRows {
             return upgrade.ended() && !hasTree;
           }
           CrashPoint.UPGRADE_CONFIRMED.reach();
-          boolean grouped = Fingerprints.fill(catalog, reports);
+          boolean grouped = FingerprintBackfill.fill(catalog, reports);
           if (grouped && !upgrade.ended()) {
             new BatchService(catalog, suites, tasks.clock()).issues().rateOldMutes();
             catalog.execute(new UpgradeRow.End());

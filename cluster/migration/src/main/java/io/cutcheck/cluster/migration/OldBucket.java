@@ -53,7 +53,7 @@ record OldBucket(Bucket bucket) {
     }
   }
 
-  void requireKnownTo(Soundness tree, OldCatalog catalog, String id) throws IOException {
+  void requireKnownTo(OldCatalogCheck tree, OldCatalog catalog, String id) throws IOException {
     boolean used = wasUsed();
     if (!used && catalog.runNames().findAny().isPresent()) {
       throw wrongBucket();

@@ -68,7 +68,7 @@ record OldDisk(Path store) {
   }
 
   /** A damaged record is passed over, since another disk has it too. */
-  void requireKnownTo(Soundness tree, String node) {
+  void requireKnownTo(OldCatalogCheck tree, String node) {
     if (!catalogIds().stream().allMatch(tree::succeeds)) {
       if (hasOldData()) {
         throw UpgradeRefused.unsound("the disk of " + node + " is of another catalog");

@@ -62,7 +62,7 @@ record RunImport(String name, Run run, List<Znode> checks, OldSuites suites) {
       if (check.name().startsWith(CHECKPOINT)) {
         discard(tx, check.as(Check.class).file()); // No other engine can go on from it.
       } else {
-        Fingerprints.owe(
+        FingerprintBackfill.owe(
             tx, CheckTable.put(tx, row, checkRow(tx, row, check.name(), check.as(Check.class))));
       }
     }

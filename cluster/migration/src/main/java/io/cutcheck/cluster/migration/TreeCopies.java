@@ -21,7 +21,7 @@ import org.apache.zookeeper.ZooKeeper;
  * good, and a disk might then be held against one tree while another is upgraded. The log's own
  * znodes are younger than any such split, so only the upgrade needs to look.
  */
-record TreeCopies(Migration.OwnServer server, Survey survey) {
+record TreeCopies(Migration.OwnServer server, OldDiskSurvey survey) {
   private static final String DIGEST = "/peer/upgrade/digest";
 
   PeerEndpoint endpoint() {

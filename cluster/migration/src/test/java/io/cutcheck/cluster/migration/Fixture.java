@@ -122,7 +122,7 @@ final class Fixture implements AutoCloseable {
 
   /** Holds the disks or the bucket against the tree. */
   void audit() throws IOException {
-    var tree = new Soundness(catalog, id(), RETENTION);
+    var tree = new OldCatalogCheck(catalog, id(), RETENTION);
     for (int node = 0; node < 3; node++) {
       disk(node).requireKnownTo(tree, "node-" + node);
     }

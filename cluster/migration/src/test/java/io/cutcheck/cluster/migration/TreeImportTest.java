@@ -219,7 +219,7 @@ class TreeImportTest {
       CheckRow trusted = nightlyOf(imported, "monday-1");
       assertThat(trusted.results().partlyConfirmed()).containsExactly(0, 1, 2);
 
-      Fingerprints.fill(
+      FingerprintBackfill.fill(
           catalog,
           slice -> {
             String file = slice.file();

@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.http;
 
 import io.cutcheck.cluster.common.ApiHeaders;
+import io.cutcheck.cluster.common.FatalErrors;
 import io.cutcheck.cluster.common.NamedToken;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.common.Vitals;
 import io.cutcheck.cluster.http.Routes.Route;
 import io.cutcheck.cluster.jobs.SuiteLoans;
 import io.cutcheck.cluster.security.Credentials;
@@ -87,7 +87,7 @@ final class RequestDispatcher extends Handler.Abstract {
         pattern = route.method() + " " + route.pattern();
         serve(request, route, call);
       } catch (IOException | InterruptedException | RuntimeException | Error e) {
-        Vitals.requireRecoverable(e);
+        FatalErrors.requireRecoverable(e);
         if (response.isCommitted()) {
           throw new IOException("the answer broke off", e);
         }

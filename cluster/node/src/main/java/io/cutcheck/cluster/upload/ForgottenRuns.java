@@ -3,8 +3,8 @@ package io.cutcheck.cluster.upload;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.file.FileTable;
@@ -53,8 +53,8 @@ public final class ForgottenRuns {
     public Slot read(Rows rows) {
       return new Slot(
           RunTable.RUNS.get(rows, run).orElse(null),
-          Absences.at(rows, RunTable.RUNS.key(run)),
-          Absences.horizon(rows),
+          Tombstones.at(rows, RunTable.RUNS.key(run)),
+          Tombstones.horizon(rows),
           FormerClusters.read(rows).takenAt());
     }
   }

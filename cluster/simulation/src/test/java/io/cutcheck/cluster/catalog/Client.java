@@ -21,9 +21,9 @@ import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.catalog.node.Join;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.node.NodeRow;
+import io.cutcheck.cluster.catalog.order.DueWork;
 import io.cutcheck.cluster.catalog.order.OrderRow;
 import io.cutcheck.cluster.catalog.order.StartOrder;
-import io.cutcheck.cluster.catalog.order.WorkOff;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -96,7 +96,7 @@ public final class Client {
   public void workOff() {
     catalog.commit(
         tx -> {
-          WorkOff.step(tx);
+          DueWork.step(tx);
           return null;
         });
   }

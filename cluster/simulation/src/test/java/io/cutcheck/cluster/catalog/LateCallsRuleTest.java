@@ -3,8 +3,8 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
@@ -180,7 +180,7 @@ class LateCallsRuleTest {
     client.run(new DeleteRun(client.now(), "r"));
     client.pass(Duration.ofMinutes(62));
 
-    assertThat(client.catalog.<Long>inspect(rows -> Absences.at(rows, RunTable.RUNS.key("r"))))
+    assertThat(client.catalog.<Long>inspect(rows -> Tombstones.at(rows, RunTable.RUNS.key("r"))))
         .isZero();
     assertThat(client.send(upload)).isEqualTo(UploadOutcome.Kind.REFUSED);
     assertLate(new DeleteRun(Call.at(client.catalog.position() + 1), "r"));

@@ -218,7 +218,7 @@ final class DataDirectory implements AutoCloseable {
    * any write of the epoch will do.
    */
   boolean lastLeaderLeftNoMark() {
-    DataNode marks = database.getNode(History.PATH);
+    DataNode marks = database.getNode(ServerHistory.PATH);
     long last = marks == null ? log.syncedZxid() : marks.stat.getMzxid();
     return getEpochFromZxid(last) < epochs.currentEpoch();
   }
@@ -266,7 +266,7 @@ final class DataDirectory implements AutoCloseable {
 
   private final class Database extends BoundedDatabase {
     private final Object replacingTree = new Object();
-    private History history = new History(List.of(), 0);
+    private ServerHistory history = new ServerHistory(List.of(), 0);
     private byte[] decoded;
 
     Database() {
@@ -276,14 +276,14 @@ final class DataDirectory implements AutoCloseable {
     }
 
     /** As the tree has it, or had it before it began to be replaced. */
-    History history(long epoch) {
+    ServerHistory history(long epoch) {
       synchronized (replacingTree) {
         if (isInitialized()) {
           long reach = Math.max(makeZxid(epoch, 0), getDataTreeLastProcessedZxid());
-          DataNode node = getNode(History.PATH); // Only now, or a mark could fall in between.
+          DataNode node = getNode(ServerHistory.PATH); // Only now, or a mark could fall in between.
           byte[] data = node == null ? null : node.getData();
           boolean same = Arrays.equals(data, decoded);
-          history = new History(same ? history.marks() : History.decode(data), reach);
+          history = new ServerHistory(same ? history.marks() : ServerHistory.decode(data), reach);
           decoded = data;
         }
         return history;

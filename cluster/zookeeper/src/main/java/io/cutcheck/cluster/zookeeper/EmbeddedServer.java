@@ -217,7 +217,7 @@ public final class EmbeddedServer implements AutoCloseable {
       }
       awaitRoom(disk);
       while (true) {
-        Survey survey = survey(disk.status(Phase.WAITING));
+        EnsembleSurvey survey = survey(disk.status(Phase.WAITING));
         if (survey.mustGiveWay()) {
           return;
         }
@@ -279,7 +279,7 @@ public final class EmbeddedServer implements AutoCloseable {
     }
   }
 
-  private Survey survey(ServerStatus own) {
+  private EnsembleSurvey survey(ServerStatus own) {
     Set<ServerAddress> known = new HashSet<>(options.founders());
     if (!founders.hasOneServer()) {
       known.addAll(statuses.callers());
@@ -289,7 +289,7 @@ public final class EmbeddedServer implements AutoCloseable {
   }
 
   /** If the server may not start yet, this says why and pauses. */
-  private boolean admits(Survey survey) throws InterruptedException {
+  private boolean admits(EnsembleSurvey survey) throws InterruptedException {
     RecoveryCheck check = survey.check();
     Ensemble ensemble = check.ensemble();
     boolean outsider = !ensemble.has(self);

@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * ZooKeeper's server, with four changes. It accepts the result of an election only if the winner's
- * disk is of its own {@link History} and, until it has caught up once, has reached the floor of a
- * {@link RecoveryCheck}. As a leader it marks that history, and ends all sessions if it may lack
- * writes. And it keeps its epochs and ensemble in the {@link EpochFile}.
+ * disk is of its own {@link ServerHistory} and, until it has caught up once, has reached the floor
+ * of a {@link RecoveryCheck}. As a leader it marks that history, and ends all sessions if it may
+ * lack writes. And it keeps its epochs and ensemble in the {@link EpochFile}.
  */
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
@@ -109,7 +109,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
         winner,
         Long.toHexString(check.floor()));
     // The floor may have been an uncommitted tail that is gone by now. Any full comparison will do.
-    Survey again = statuses.survey(check.self(), status(), founders, known.addresses());
+    EnsembleSurvey again = statuses.survey(check.self(), status(), founders, known.addresses());
     if (again.obstacle().isEmpty() && again.check().heardEnough()) {
       check = again.check();
     }

@@ -1,6 +1,6 @@
 package io.cutcheck.cluster.zookeeper;
 
-import io.cutcheck.cluster.zookeeper.History.Mark;
+import io.cutcheck.cluster.zookeeper.ServerHistory.Mark;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.apache.zookeeper.server.RequestRecord;
 import org.apache.zookeeper.server.ZooKeeperServer;
 
 /**
- * Adds a new leader's mark to the {@link History}, in two writes: the mark, and once that is
+ * Adds a new leader's mark to the {@link ServerHistory}, in two writes: the mark, and once that is
  * committed, its zxid. They are made from inside the server, so that no client need be waited for.
  */
 final class HistoryWriter {
@@ -81,21 +81,22 @@ final class HistoryWriter {
 
   private List<Mark> committed(Stat stat) {
     try {
-      byte[] data = leader.getZKDatabase().getData(History.PATH, stat, null);
-      return new ArrayList<>(History.decode(data));
+      byte[] data = leader.getZKDatabase().getData(ServerHistory.PATH, stat, null);
+      return new ArrayList<>(ServerHistory.decode(data));
     } catch (NoNodeException e) {
       return new ArrayList<>();
     }
   }
 
   private void write(List<Mark> marks) {
-    byte[] data = History.encode(marks);
-    if (leader.getZKDatabase().getNode(History.PATH) == null) {
+    byte[] data = ServerHistory.encode(marks);
+    if (leader.getZKDatabase().getNode(ServerHistory.PATH) == null) {
       int flags = CreateMode.PERSISTENT.toFlag();
       submit(
-          OpCode.create, new CreateRequest(History.PATH, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, flags));
+          OpCode.create,
+          new CreateRequest(ServerHistory.PATH, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, flags));
     } else {
-      submit(OpCode.setData, new SetDataRequest(History.PATH, data, -1));
+      submit(OpCode.setData, new SetDataRequest(ServerHistory.PATH, data, -1));
     }
   }
 

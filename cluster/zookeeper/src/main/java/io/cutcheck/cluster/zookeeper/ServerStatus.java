@@ -18,7 +18,7 @@ record ServerStatus(
     Ensemble committed,
     Ensemble proposed,
     int znodes,
-    History history,
+    ServerHistory history,
     boolean current,
     boolean founding) {
 
@@ -29,7 +29,7 @@ record ServerStatus(
       Ensemble committed,
       Ensemble proposed,
       int znodes,
-      History history,
+      ServerHistory history,
       boolean current) {
     this(phase, position, acceptedEpoch, committed, proposed, znodes, history, current, false);
   }

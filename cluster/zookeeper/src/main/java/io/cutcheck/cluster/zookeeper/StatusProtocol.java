@@ -139,13 +139,13 @@ final class StatusProtocol {
   }
 
   /** Asks the given servers, and every further server that the answers name. */
-  Survey survey(
+  EnsembleSurvey survey(
       ServerAddress self, ServerStatus own, Ensemble founders, Collection<ServerAddress> known) {
     Map<ServerAddress, ServerStatus> heard = new ConcurrentHashMap<>();
     Set<ServerAddress> asked = new HashSet<>(List.of(self));
     Set<ServerAddress> toAsk = new HashSet<>(known);
     while (true) {
-      Survey survey = new Survey(self, own, heard, founders);
+      EnsembleSurvey survey = new EnsembleSurvey(self, own, heard, founders);
       toAsk.addAll(survey.concerned());
       toAsk.removeAll(asked);
       if (!asked.addAll(toAsk)) {

@@ -4,7 +4,7 @@
  * sure of a leader that has lost nothing.
  *
  * <p>{@link io.cutcheck.cluster.zookeeper.EmbeddedServer} is the entry point, and {@code
- * RecoveryCheck} has the argument. {@code Survey} tells histories apart. The module's INTERNALS.md
- * lists what it relies on inside ZooKeeper.
+ * RecoveryCheck} has the argument. {@code EnsembleSurvey} tells histories apart. The module's
+ * INTERNALS.md lists what it relies on inside ZooKeeper.
  */
 package io.cutcheck.cluster.zookeeper;

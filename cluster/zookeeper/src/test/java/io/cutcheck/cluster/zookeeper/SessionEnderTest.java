@@ -49,7 +49,7 @@ class SessionEnderTest {
   }
 
   private static Optional<ServerStatus> status(char disk, Ensemble all) {
-    var history = new History(List.of(new History.Mark(disk == 'f' ? 2 : 1, 1, 0)), 1);
+    var history = new ServerHistory(List.of(new ServerHistory.Mark(disk == 'f' ? 2 : 1, 1, 0)), 1);
     return Optional.ofNullable(
         switch (disk) {
           case 'd' -> null;

@@ -5,8 +5,8 @@ import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -52,7 +52,7 @@ public final class BatchTable {
    * name that it meant, and no deletion from before it may begin any more.
    */
   public static BatchRow touch(Transaction tx, Call call, BatchRow batch) {
-    call.set(tx, Absences.at(tx, BATCHES.key(batch.name())), true, "the batch " + batch.name());
+    call.set(tx, Tombstones.at(tx, BATCHES.key(batch.name())), true, "the batch " + batch.name());
     return stamp(tx, batch);
   }
 

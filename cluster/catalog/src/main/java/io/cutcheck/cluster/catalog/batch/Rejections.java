@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.common.UploadOrigin;
@@ -88,7 +88,7 @@ public final class Rejections {
   /** Removes those that the upload mends. It is late if its own name was rejected after it. */
   public static void mend(Transaction tx, RunUpload upload) {
     requireNoneLater(tx, BatchTable.require(tx, upload.batch()), upload);
-    mend(tx, upload.batch(), upload.run(), Arrival.of(tx, upload));
+    mend(tx, upload.batch(), upload.run(), UploadArrival.of(tx, upload));
   }
 
   static void requireNoneLater(Transaction tx, BatchRow batch, RunUpload upload) {
@@ -103,7 +103,7 @@ public final class Rejections {
   }
 
   /** It mends none that came after its call. */
-  static void mend(Transaction tx, String name, String run, Arrival upload) {
+  static void mend(Transaction tx, String name, String run, UploadArrival upload) {
     BatchRow batch = BatchTable.require(tx, name);
     if (batch.counts().rejected() == 0) {
       return;
@@ -124,7 +124,7 @@ public final class Rejections {
       if (REJECTIONS.get(tx, batch.id(), label).orElse(null) instanceof Rejection old
           && old.setAt() <= upload.sentAt()) {
         remove(tx, name, label);
-        Absences.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? run : label));
+        Tombstones.note(tx, REJECTIONS.key(batch.id(), own.contains(label) ? run : label));
         remainder(batch, old, run, upload.origin()).ifPresent(unmended::add);
       }
     }
@@ -134,7 +134,8 @@ public final class Rejections {
   /**
    * For an upload whose member has just gone. It dates from that upload, so any later one mends it.
    */
-  static void late(Transaction tx, String batch, String run, JsonNode problems, Arrival upload) {
+  static void late(
+      Transaction tx, String batch, String run, JsonNode problems, UploadArrival upload) {
     String label =
         REJECTIONS.has(tx, BatchTable.require(tx, batch).id(), again(run)) ? again(run) : run;
     List<UploadOrigin> origins = Stream.ofNullable(upload.origin()).toList();

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.common.UploadOrigin;
@@ -22,7 +22,7 @@ public final class UnvalidatedMembers {
   private static final int MOST_ARRIVALS = 101;
 
   /** The uploads of one member, the latest from each origin. */
-  private record Arrivals(List<Arrival> all) {}
+  private record Arrivals(List<UploadArrival> all) {}
 
   /** By the batch's id and the run's name. */
   private static final Table<Arrivals> ARRIVALS = new Table<>("member-unvalidated", Arrivals.class);
@@ -40,16 +40,16 @@ public final class UnvalidatedMembers {
   /** For an upload that has just joined. It is late if it would be so either as valid or as not. */
   public static void add(Transaction tx, RunUpload upload) {
     BatchRow batch = BatchTable.require(tx, upload.batch());
-    List<Arrival> earlier = of(tx, batch, upload.run());
+    List<UploadArrival> earlier = of(tx, batch, upload.run());
     if (earlier.isEmpty()) {
-      long mended = Absences.at(tx, Rejections.REJECTIONS.key(batch.id(), upload.run()));
+      long mended = Tombstones.at(tx, Rejections.REJECTIONS.key(batch.id(), upload.run()));
       upload.call().set(tx, mended, true, "the upload " + upload.run());
     }
     Rejections.requireNoneLater(tx, batch, upload);
     UploadOrigin origin = upload.call().origin();
-    Stream<Arrival> others =
+    Stream<UploadArrival> others =
         earlier.stream().filter(it -> !Objects.equals(it.origin(), origin)).limit(MOST_ARRIVALS);
-    var all = Stream.concat(others, Stream.of(Arrival.of(tx, upload))).toList();
+    var all = Stream.concat(others, Stream.of(UploadArrival.of(tx, upload))).toList();
     ARRIVALS.put(tx, new Arrivals(all), batch.id(), upload.run());
   }
 
@@ -57,7 +57,7 @@ public final class UnvalidatedMembers {
   public static void accept(Transaction tx, String name, RunRow run, String digest) {
     BatchRow batch = BatchTable.require(tx, name);
     int events = run.facts().events();
-    List<Arrival> arrivals = of(tx, batch, run.name());
+    List<UploadArrival> arrivals = of(tx, batch, run.name());
     if (arrivals.isEmpty()) {
       KeptRuns.KEPT
           .get(tx, name, run.name())
@@ -75,7 +75,7 @@ public final class UnvalidatedMembers {
   /** Takes the member out. A batch that is going, or has only kept the run, hears of nothing. */
   public static void reject(Transaction tx, String name, String run, JsonNode problems) {
     BatchRow batch = BatchTable.require(tx, name);
-    List<Arrival> arrivals = of(tx, batch, run);
+    List<UploadArrival> arrivals = of(tx, batch, run);
     MemberTable.remove(tx, name, run);
     if (!batch.deleting()) {
       arrivals.forEach(arrival -> Rejections.late(tx, name, run, problems, arrival));
@@ -89,7 +89,7 @@ public final class UnvalidatedMembers {
     }
   }
 
-  private static List<Arrival> of(Rows rows, BatchRow batch, String run) {
+  private static List<UploadArrival> of(Rows rows, BatchRow batch, String run) {
     return ARRIVALS.get(rows, batch.id(), run).map(Arrivals::all).orElse(List.of());
   }
 }

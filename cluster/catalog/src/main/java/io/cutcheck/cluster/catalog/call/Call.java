@@ -58,7 +58,7 @@ public record Call(
     if (sentAt >= tx.position()) {
       throw late("the catalog has not reached this call's position");
     }
-    if (sentAt < Absences.horizon(tx)) {
+    if (sentAt < Tombstones.horizon(tx)) {
       throw late("this call's position is too old");
     }
     if (changes && isBefore(lastSet)) {

@@ -1,10 +1,10 @@
 package io.cutcheck.cluster.catalog.cluster;
 
-import io.cutcheck.cluster.catalog.Introduction;
+import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.Transaction;
 
 /** Replaces the terms, if they are still of the version from which these were made. */
-public record ReviseTerms(Terms revised) implements Introduction<Terms> {
+public record ReviseTerms(Terms revised) implements StartupCommand<Terms> {
   /** Answers the terms as they then are. */
   @Override
   public Terms apply(Transaction tx) {

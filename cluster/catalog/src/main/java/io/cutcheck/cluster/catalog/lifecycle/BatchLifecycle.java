@@ -3,8 +3,8 @@ package io.cutcheck.cluster.catalog.lifecycle;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.gate.NightTable;
@@ -18,7 +18,7 @@ public final class BatchLifecycle {
   /** The batch to which a client sends something. It is made if need be. */
   public static BatchRow open(Transaction tx, Call call, String name, String time) {
     long block =
-        call.set(tx, Absences.at(tx, BatchTable.BATCHES.key(name)), true, "the batch " + name);
+        call.set(tx, Tombstones.at(tx, BatchTable.BATCHES.key(name)), true, "the batch " + name);
     BatchRow batch = BatchTable.BATCHES.get(tx, name).map(BatchRow::readable).orElse(null);
     if (batch == null || batch.deleted()) {
       int kept = batch == null ? 0 : batch.counts().kept();

@@ -7,8 +7,8 @@ import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.MemberRow;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import java.util.Optional;
 
 /**
@@ -35,7 +35,7 @@ public record Reject(
     long mended =
         Math.max(
             member.map(MemberRow::setAt).orElse(0L),
-            Absences.at(tx, Rejections.REJECTIONS.key(id, label)));
+            Tombstones.at(tx, Rejections.REJECTIONS.key(id, label)));
     if (member.isPresent() || Rejections.REJECTIONS.has(tx, id, Rejections.again(label))) {
       label = Rejections.again(label);
     }

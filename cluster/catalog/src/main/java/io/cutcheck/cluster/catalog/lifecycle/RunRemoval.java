@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.ExpiredMembers;
 import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
-import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.queue.Checkpoints;
@@ -29,7 +29,7 @@ public final class RunRemoval {
     String twin = RunTable.restoredName(run.facts().tar());
     if (RebuildDoubt.isOpen(tx) && !RunTable.RUNS.has(tx, twin)) {
       // Each start of a node looks through its store again.
-      Absences.note(tx, RunTable.RUNS.key(twin));
+      Tombstones.note(tx, RunTable.RUNS.key(twin));
     }
     remove(tx, run);
   }
@@ -39,7 +39,7 @@ public final class RunRemoval {
       MemberTable.remove(tx, batch, run);
       Rejections.forgetLoss(tx, batch, run);
     }
-    Absences.note(tx, RunTable.RUNS.key(run));
+    Tombstones.note(tx, RunTable.RUNS.key(run));
   }
 
   static void remove(Transaction tx, RunRow run) {

@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.catalog.node;
 
-import io.cutcheck.cluster.catalog.Introduction;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import java.util.Optional;
@@ -22,7 +22,7 @@ public record NodeLimits(
    * Replaces what was known of a node. Where names keep changing, the absent nodes that it can
    * stand in for make way.
    */
-  public record Announce(String node, NodeLimits limits) implements Introduction<Void> {
+  public record Announce(String node, NodeLimits limits) implements StartupCommand<Void> {
     /** Twice the nodes of the largest cluster. */
     private static final int CROWDED = 2000;
 

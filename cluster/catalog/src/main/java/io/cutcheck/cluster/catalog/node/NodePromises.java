@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.catalog.node;
 
-import io.cutcheck.cluster.catalog.Introduction;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.Terms;
@@ -28,7 +28,7 @@ public record NodePromises(long copies, long retentionMillis, long passedRetenti
   }
 
   /** Replaces what was known of a node. */
-  public record Declare(String node, NodePromises promises) implements Introduction<Void> {
+  public record Declare(String node, NodePromises promises) implements StartupCommand<Void> {
     @Override
     public Void apply(Transaction tx) {
       if (!TABLE.get(tx, node).equals(Optional.of(promises))) {

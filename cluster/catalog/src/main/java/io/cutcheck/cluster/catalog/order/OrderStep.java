@@ -10,8 +10,8 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
@@ -58,7 +58,7 @@ final class OrderStep {
       readAhead(id, members);
     }
     String cursor = order.cursor();
-    long enough = tx.bytesRead() + WorkOff.BYTES_A_STEP;
+    long enough = tx.bytesRead() + DueWork.BYTES_A_STEP;
     for (MemberRow member : members) {
       if (tx.bytesRead() > enough) {
         return order.after(cursor, tally, null);
@@ -94,7 +94,7 @@ final class OrderStep {
             List.of(
                 Rejections.REJECTIONS.key(id),
                 KeptRuns.KEPT.key(order.batch()),
-                Absences.keyOf(RunTable.RUNS.key())));
+                Tombstones.keyOf(RunTable.RUNS.key())));
     ResultTable.versions(tx, id).forEach(it -> byName.add(ResultTable.RESULTS.key(id, it)));
     byName.forEach(rows -> readAhead(rows, members.getFirst().run(), members.getLast().run()));
     LongSummaryStatistics ids = members.stream().mapToLong(MemberRow::runId).summaryStatistics();
@@ -110,7 +110,7 @@ final class OrderStep {
     Call call = order.call();
     CheckRow check =
         CheckTable.getOrUnasked(tx, run, SuiteTable.resolve(tx, order.suite()).orElseThrow());
-    if (call.isBefore(Absences.at(tx, RunTable.RUNS.key(run.name())))) {
+    if (call.isBefore(Tombstones.at(tx, RunTable.RUNS.key(run.name())))) {
       passOver(member);
     } else if (!check.isFinal() && call.isBefore(check.wishes().cancelledAt(order.batch()))) {
       tally = tally.plus(0, 0, 1);

@@ -5,9 +5,9 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
@@ -33,11 +33,11 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
     if (deletes) {
       // What an earlier deletion has left is what its client chose to keep.
       boolean changes = row != null && !row.deleting();
-      long lastSet = changes ? Math.max(row.setAt(), Absences.at(tx, key)) : 0;
+      long lastSet = changes ? Math.max(row.setAt(), Tombstones.at(tx, key)) : 0;
       call.replace(tx, lastSet, changes, "the batch " + batch);
-      Absences.note(tx, key);
+      Tombstones.note(tx, key);
     } else {
-      call.set(tx, Absences.at(tx, key), row != null, "the batch " + batch);
+      call.set(tx, Tombstones.at(tx, key), row != null, "the batch " + batch);
     }
     String name = deletes ? null : suite.name();
     SuiteRow version = null;
@@ -60,13 +60,13 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
       call.replace(tx, 0, true, "what the batch " + batch + " has asked for");
       row.requireNoOrder();
       // The call that asks for it may still be on its way.
-      Absences.note(tx, key.with(name));
+      Tombstones.note(tx, key.with(name));
     } else {
       row.requireNoOrder();
       long cancelled =
           Math.max(
-              Absences.at(tx, key.with(name)),
-              Absences.at(tx, key.with(SuiteVersion.bareName(name))));
+              Tombstones.at(tx, key.with(name)),
+              Tombstones.at(tx, key.with(SuiteVersion.bareName(name))));
       call.set(tx, cancelled, true, "the check of the batch " + batch);
       BatchTable.touch(tx, call, row);
       GateTable.noteRecheck(tx, row.id(), version.version());

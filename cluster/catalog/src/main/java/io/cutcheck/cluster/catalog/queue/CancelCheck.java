@@ -3,8 +3,8 @@ package io.cutcheck.cluster.catalog.queue;
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRequesters;
 import io.cutcheck.cluster.catalog.check.CheckRow;
@@ -33,7 +33,7 @@ public record CancelCheck(Call call, String run, String name) implements Command
     checks.forEach(check -> CheckTable.cancel(tx, call, CheckRequesters.THE_RUN, stored, check));
     if (new CheckId(stored.id(), run, name).isSuite()) {
       // The call that asks for it may still be on its way.
-      Absences.note(tx, CheckTable.CHECKS.key(stored.id(), name));
+      Tombstones.note(tx, CheckTable.CHECKS.key(stored.id(), name));
     }
     return checks.size();
   }
@@ -48,7 +48,7 @@ public record CancelCheck(Call call, String run, String name) implements Command
   /** The block that last cancelled a check which the run does not have, or zero. */
   static long cancelledAt(Rows rows, RunRow run, String version) {
     return Math.max(
-        Absences.at(rows, CheckTable.CHECKS.key(run.id(), version)),
-        Absences.at(rows, CheckTable.CHECKS.key(run.id(), SuiteVersion.bareName(version))));
+        Tombstones.at(rows, CheckTable.CHECKS.key(run.id(), version)),
+        Tombstones.at(rows, CheckTable.CHECKS.key(run.id(), SuiteVersion.bareName(version))));
   }
 }

@@ -6,8 +6,8 @@ import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.file.FileUse;
 import io.cutcheck.cluster.common.Blob;
@@ -69,7 +69,7 @@ public final class RunTable {
 
   /** Refuses a call that was meant for an earlier run of this name. */
   public static void requireMeant(Transaction tx, Call call, RunRow run) {
-    call.set(tx, Absences.at(tx, RUNS.key(run.name())), true, "the run " + run.name());
+    call.set(tx, Tombstones.at(tx, RUNS.key(run.name())), true, "the run " + run.name());
   }
 
   /** The same for one that adds something: no deletion from before it may succeed any more. */

@@ -6,9 +6,9 @@ import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import java.util.Optional;
 
@@ -77,7 +77,7 @@ public final class SuiteTable {
     return NAMES
         .get(rows, name)
         .orElseGet(
-            () -> new BareName(name, new Setting<>(null, Absences.at(rows, NAMES.key(name))), 0));
+            () -> new BareName(name, new Setting<>(null, Tombstones.at(rows, NAMES.key(name))), 0));
   }
 
   static void mean(Transaction tx, Call call, BareName old, String version, int lastNumber) {
@@ -87,7 +87,7 @@ public final class SuiteTable {
             ? old.meaning.add(tx, call, version, what)
             : old.meaning.set(tx, call, version, what);
     if (lastNumber == 0) {
-      Absences.note(tx, NAMES.key(old.name));
+      Tombstones.note(tx, NAMES.key(old.name));
     } else {
       NAMES.put(tx, new BareName(old.name, meaning, lastNumber), old.name);
     }

@@ -4,10 +4,10 @@ import io.cutcheck.cluster.catalog.Counter;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.AuditTrail;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import java.util.List;
 
 /**
@@ -41,7 +41,7 @@ final class NamedRows<V> {
       return Creation.FULL;
     }
     // Unlike a run, a token that comes back after its revocation does harm.
-    var presence = new Setting<>(old, old == null ? Absences.at(tx, things.key(name)) : 0);
+    var presence = new Setting<>(old, old == null ? Tombstones.at(tx, things.key(name)) : 0);
     setAt.set(tx, presence.set(tx, call, thing, describe(name)).at(), name);
     if (old != null) {
       return Creation.SAME;
@@ -54,7 +54,7 @@ final class NamedRows<V> {
   void remove(Transaction tx, Call call, String name) {
     boolean exists = things.has(tx, name);
     call.replace(tx, setAt.get(tx, name), exists, describe(name));
-    Absences.note(tx, things.key(name));
+    Tombstones.note(tx, things.key(name));
     if (exists) {
       things.delete(tx, name);
       setAt.set(tx, 0, name);

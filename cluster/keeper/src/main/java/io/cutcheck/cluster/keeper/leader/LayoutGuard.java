@@ -2,9 +2,9 @@ package io.cutcheck.cluster.keeper.leader;
 
 import io.cutcheck.cluster.archive.Confirmation;
 import io.cutcheck.cluster.catalog.Command;
-import io.cutcheck.cluster.catalog.Introduction;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.node.Layout;
 import io.cutcheck.cluster.keeper.head.ChainWriter;
@@ -57,7 +57,7 @@ final class LayoutGuard {
 
   /** For {@link io.cutcheck.cluster.catalog.Envelope#execute}. */
   void check(Command<?> command, Rows after) {
-    if (command instanceof Introduction) {
+    if (command instanceof StartupCommand) {
       return;
     }
     if (!admits(after)) {

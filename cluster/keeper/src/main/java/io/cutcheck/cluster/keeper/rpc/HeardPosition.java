@@ -1,16 +1,16 @@
 package io.cutcheck.cluster.keeper.rpc;
 
 import io.cutcheck.cluster.archive.LogPosition;
-import io.cutcheck.cluster.archive.SightingFile;
+import io.cutcheck.cluster.archive.LogPositionFile;
 import java.util.Optional;
 
 /** The newest confirmed position that this node has heard of. */
 public final class HeardPosition {
-  private final SightingFile file;
+  private final LogPositionFile file;
   private final int level;
   private volatile LogPosition accepted;
 
-  public HeardPosition(SightingFile file, int level) {
+  public HeardPosition(LogPositionFile file, int level) {
     this.file = file;
     this.level = level;
   }

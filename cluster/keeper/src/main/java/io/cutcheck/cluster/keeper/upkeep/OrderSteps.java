@@ -1,7 +1,7 @@
 package io.cutcheck.cluster.keeper.upkeep;
 
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.order.WorkOff;
+import io.cutcheck.cluster.catalog.order.DueWork;
 import io.cutcheck.cluster.common.Clock;
 import java.time.Duration;
 
@@ -40,9 +40,9 @@ public final class OrderSteps {
     for (int step = 0;
         step < STEPS_A_BLOCK
             && (step == 0 || !clock.hasElapsed(TIME_A_BLOCK, start) && tx.bytes() < BYTES_A_BLOCK)
-            && WorkOff.isDue(tx);
+            && DueWork.isDue(tx);
         step++) {
-      WorkOff.step(tx);
+      DueWork.step(tx);
       mayHaveMore = tx.bytes() > 0;
     }
   }

@@ -4,7 +4,7 @@ import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.call.Absences;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.file.DiscardCopies;
@@ -69,7 +69,7 @@ public record Orphan(FileName file, List<Part> parts) {
   }
 
   private boolean isDeleted(Rows rows, Part part) {
-    return Absences.at(rows, RunTable.RUNS.key(part.run)) > file.stamp();
+    return Tombstones.at(rows, RunTable.RUNS.key(part.run)) > file.stamp();
   }
 
   private static boolean isStored(Rows rows, Part part) {

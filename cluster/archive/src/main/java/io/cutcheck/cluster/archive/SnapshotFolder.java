@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The snapshots on one node's disk. A file gets its name once it has been synced and read back. */
-record SnapshotShelf(Path folder) {
-  private static final Logger LOG = LoggerFactory.getLogger(SnapshotShelf.class);
+record SnapshotFolder(Path folder) {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFolder.class);
   private static final String UNFINISHED = ".part";
   private static final String DAMAGED = "damaged";
   private static final Pattern NAME =
@@ -31,13 +31,13 @@ record SnapshotShelf(Path folder) {
     Snapshot fill(Path file) throws IOException, InterruptedException;
   }
 
-  static SnapshotShelf open(Path folder) throws IOException {
+  static SnapshotFolder open(Path folder) throws IOException {
     for (Path file : DurableFiles.list(folder)) {
       if (file.toString().endsWith(UNFINISHED)) {
         Files.delete(file);
       }
     }
-    return new SnapshotShelf(folder);
+    return new SnapshotFolder(folder);
   }
 
   Path fileOf(Snapshot snapshot) {

@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
  * checksum. The check covers the file's name and the record's offset, so a scan that hunts for the
  * next record after damage never takes a part of a payload for one.
  */
-final class Segments {
+final class LogSegments {
   /** A segment that has reached this size takes no more. */
   static final int FULL_BYTES = 4 << 20;
 
@@ -29,7 +29,7 @@ final class Segments {
   private static final int HEADER_BYTES = 8;
   private static final int LEAST_RECORD_BYTES = HEADER_BYTES + BlockId.HASH_BYTES;
 
-  private Segments() {}
+  private LogSegments() {}
 
   static String name(BlockId after, long salt) {
     return prefix(after) + String.format(Locale.ROOT, "%016x.log", salt);
@@ -55,8 +55,8 @@ final class Segments {
   }
 
   /** Adds blocks that continue the stretch, with one write and one sync. */
-  static Stretch append(Stretch stretch, List<LogBlock> blocks) throws IOException {
-    var records = ByteBuffer.allocate(blocks.stream().mapToInt(Segments::recordBytes).sum());
+  static BlockRange append(BlockRange stretch, List<LogBlock> blocks) throws IOException {
+    var records = ByteBuffer.allocate(blocks.stream().mapToInt(LogSegments::recordBytes).sum());
     byte[] name = nameBytes(stretch.file());
     for (LogBlock block : blocks) {
       int length = block.encoded().length;
@@ -69,7 +69,7 @@ final class Segments {
       }
       channel.force(false);
     }
-    Stretch longer = stretch;
+    BlockRange longer = stretch;
     for (LogBlock block : blocks) {
       longer = longer.plus(block);
     }
@@ -77,7 +77,7 @@ final class Segments {
   }
 
   /** The blocks from one position to another, both included. */
-  static List<LogBlock> read(Stretch stretch, long from, long to) throws IOException {
+  static List<LogBlock> read(BlockRange stretch, long from, long to) throws IOException {
     int start = stretch.offsetOf(from);
     var records = ByteBuffer.allocate(stretch.offsetOf(to + 1) - start);
     try (var channel = FileChannel.open(stretch.file(), READ)) {
@@ -103,13 +103,13 @@ final class Segments {
    *
    * @param synced how far this process knows the file to be
    */
-  static List<Stretch> scan(Path file, int synced) throws IOException {
+  static List<BlockRange> scan(Path file, int synced) throws IOException {
     ByteBuffer bytes;
     try (var in = Files.newInputStream(file)) {
       bytes = ByteBuffer.wrap(in.readNBytes(LARGEST_BYTES));
     }
     byte[] name = nameBytes(file);
-    var found = new ArrayList<Stretch>();
+    var found = new ArrayList<BlockRange>();
     for (int offset = 0; offset < bytes.limit(); ) {
       LogBlock block = recordAt(bytes, offset, name, offset).orElse(null);
       if (block == null) {
@@ -120,8 +120,8 @@ final class Segments {
           !found.isEmpty()
               && found.getLast().end() == offset
               && found.getLast().last().equals(block.previous());
-      Stretch before =
-          continues ? found.removeLast() : Stretch.empty(file, block.previous(), offset);
+      BlockRange before =
+          continues ? found.removeLast() : BlockRange.empty(file, block.previous(), offset);
       found.add(before.plus(block));
       offset += recordBytes(block);
     }
@@ -135,10 +135,10 @@ final class Segments {
    * After a failed sync Linux keeps the pages readable but marks them clean, and the next sync
    * succeeds without writing them. So a sync alone proves nothing of what was written earlier.
    */
-  private static void writeAgain(Path file, ByteBuffer bytes, List<Stretch> sound, int synced)
+  private static void writeAgain(Path file, ByteBuffer bytes, List<BlockRange> sound, int synced)
       throws IOException {
     try (var channel = FileChannel.open(file, WRITE)) {
-      for (Stretch stretch : sound) {
+      for (BlockRange stretch : sound) {
         int start =
             Math.clamp(synced, stretch.offsetOf(stretch.after().position() + 1), stretch.end());
         for (ByteBuffer records = bytes.slice(start, stretch.end() - start);
@@ -154,7 +154,7 @@ final class Segments {
    * What follows the sound stretches of a file, if anything does. A write that a crash has torn
    * looks like a confirmed one that was damaged or cut later.
    */
-  static Optional<Holder.Damage> damageAfter(Path file, List<Stretch> sound) throws IOException {
+  static Optional<Holder.Damage> damageAfter(Path file, List<BlockRange> sound) throws IOException {
     int end = sound.isEmpty() ? 0 : sound.getLast().end();
     long bytes = Files.size(file) - end;
     if (bytes == 0 && !sound.isEmpty()) {

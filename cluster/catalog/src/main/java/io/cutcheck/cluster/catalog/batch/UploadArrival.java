@@ -13,11 +13,11 @@ import io.cutcheck.cluster.common.UploadOrigin;
  * @param block that which has recorded it
  * @param time of day, for people only
  */
-public record Arrival(
+public record UploadArrival(
     UploadOrigin origin, String receivedHash, long sentAt, long block, String time) {
-  public static Arrival of(Transaction tx, RunUpload upload) {
+  public static UploadArrival of(Transaction tx, RunUpload upload) {
     Call call = upload.call();
-    return new Arrival(
+    return new UploadArrival(
         call.origin(), upload.receivedHash(), call.sentAt(), tx.position(), upload.time());
   }
 }

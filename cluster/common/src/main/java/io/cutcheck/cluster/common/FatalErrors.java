@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * The cluster bears a crash, and whatever started the node starts it again. Until it is {@linkplain
  * #arm armed} it only logs, so that a node may run inside another program.
  */
-public final class Vitals {
-  private static final Logger LOG = LoggerFactory.getLogger(Vitals.class);
+public final class FatalErrors {
+  private static final Logger LOG = LoggerFactory.getLogger(FatalErrors.class);
   private static final int INTERNAL_ERROR = 4;
   private static final long PAUSE_NANOS = 200_000_000;
 
@@ -28,7 +28,7 @@ public final class Vitals {
 
   private static volatile boolean armed;
 
-  private Vitals() {}
+  private FatalErrors() {}
 
   /** From now on, an {@link Error} that ends any thread ends the process too. */
   public static void arm() {
@@ -36,7 +36,7 @@ public final class Vitals {
     // Halting takes classes that can't be loaded without heap. This loads them.
     RUNTIME.removeShutdownHook(new Thread());
     LockSupport.parkNanos(0);
-    Thread.setDefaultUncaughtExceptionHandler(Vitals::uncaught);
+    Thread.setDefaultUncaughtExceptionHandler(FatalErrors::uncaught);
   }
 
   /** The handler for a thread that the node can't do without, whatever has ended it. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class QuorumTest {
+class AnsweringNodesTest {
   @TempDir Path folder;
 
   /** The later two had a fourth node, which was drained. */
@@ -22,7 +22,7 @@ class QuorumTest {
   @ValueSource(strings = {"d6bdd11-disks", "54240ace-disks", "5939ae0c-disks"})
   void oneOfThreeNodesMayBeSilent(String name) throws Exception {
     try (var fixture = new Fixture(name, folder)) {
-      Quorum quorum = Quorum.of(fixture.catalog, 3);
+      AnsweringNodes quorum = AnsweringNodes.of(fixture.catalog, 3);
 
       assertThat(quorum.named()).containsExactly("node-0", "node-1", "node-2");
       assertThat(quorum.canDoWithout(List.of("node-1"))).isTrue();
@@ -33,10 +33,10 @@ class QuorumTest {
   @Test
   void noneMayIfARunHasASingleCopy() throws Exception {
     try (var fixture = new Fixture("d6bdd11-disks", folder)) {
-      assertThat(Quorum.of(fixture.catalog, 1).canDoWithout(List.of("node-1"))).isFalse();
+      assertThat(AnsweringNodes.of(fixture.catalog, 1).canDoWithout(List.of("node-1"))).isFalse();
 
       fixture.edit(OldCatalog.runPath("late"), run -> run.putArray("holders").add("node-0"));
-      assertThat(Quorum.of(fixture.catalog, 3).canDoWithout(List.of("node-1"))).isFalse();
+      assertThat(AnsweringNodes.of(fixture.catalog, 3).canDoWithout(List.of("node-1"))).isFalse();
     }
   }
 
@@ -46,7 +46,7 @@ class QuorumTest {
     List.of("a1", "a2", "b1", "c1")
         .forEach(node -> nodes.put(node, new Holder(node.substring(0, 1), "HOLDS")));
     var quorum =
-        new Quorum(new TreeSet<>(nodes.keySet()), new Roster(nodes, null, Map.of()), false);
+        new AnsweringNodes(new TreeSet<>(nodes.keySet()), new Roster(nodes, null, Map.of()), false);
 
     assertThat(quorum.canDoWithout(List.of("a1", "a2"))).isTrue();
     assertThat(quorum.canDoWithout(List.of("a1", "b1"))).isFalse();

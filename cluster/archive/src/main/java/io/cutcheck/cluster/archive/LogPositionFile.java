@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>A second copy in the {@link MachineMemory} lets the node know better than its folder, if that
  * is put back to an earlier state without a reboot.
  */
-public final class SightingFile {
-  private static final Logger LOG = LoggerFactory.getLogger(SightingFile.class);
+public final class LogPositionFile {
+  private static final Logger LOG = LoggerFactory.getLogger(LogPositionFile.class);
   private static final Duration SYNC_EVERY = Duration.ofSeconds(5);
   private static final int FIELD_BYTES = 3 * Long.BYTES;
 
@@ -39,15 +39,15 @@ public final class SightingFile {
   private final Semaphore ofNewCluster = new Semaphore(0);
   private LogPosition synced;
 
-  private SightingFile(Path file, LogPosition found) {
+  private LogPositionFile(Path file, LogPosition found) {
     this.file = file;
     this.newest = new AtomicReference<>(found);
     this.synced = found;
   }
 
   /** A damaged file counts as none, like that of a node with a new disk. */
-  public static SightingFile open(Path file, BackgroundTasks tasks) throws IOException {
-    var sightings = new SightingFile(file, Files.exists(file) ? read(file) : null);
+  public static LogPositionFile open(Path file, BackgroundTasks tasks) throws IOException {
+    var sightings = new LogPositionFile(file, Files.exists(file) ? read(file) : null);
     sightings.recall();
     tasks.repeat(
         "syncing the newest position",

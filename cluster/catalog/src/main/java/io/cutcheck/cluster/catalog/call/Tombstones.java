@@ -13,14 +13,14 @@ import java.util.stream.Stream;
  * The blocks at which clients have deleted things, by the keys of their rows. A thing that is there
  * carries its block in its row. Absences are forgotten in time, and calls from before are refused.
  */
-public final class Absences {
+public final class Tombstones {
   private record Absence(long at, long clock) {}
 
   private static final Table<Absence> ABSENCES = new Table<>("absence", Absence.class);
   private static final Table<Key> BY_AGE = new Table<>("absence-age", Key.class);
   private static final Counter HORIZON = new Counter("absence-horizon");
 
-  private Absences() {}
+  private Tombstones() {}
 
   /** The block that last deleted the thing, or zero. */
   public static long at(Rows rows, Key thing) {

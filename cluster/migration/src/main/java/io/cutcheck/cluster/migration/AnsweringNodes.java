@@ -14,8 +14,8 @@ import java.util.TreeSet;
  *
  * @param named by a run's record or by the roster
  */
-record Quorum(SortedSet<String> named, Roster roster, boolean singleCopies) {
-  static Quorum of(OldCatalog catalog, int copies) {
+record AnsweringNodes(SortedSet<String> named, Roster roster, boolean singleCopies) {
+  static AnsweringNodes of(OldCatalog catalog, int copies) {
     Roster roster = catalog.roster();
     var named = new TreeSet<String>();
     roster
@@ -39,7 +39,7 @@ record Quorum(SortedSet<String> named, Roster roster, boolean singleCopies) {
       named.addAll(run.holders());
       single |= run.holders().size() == 1;
     }
-    return new Quorum(named, roster, single);
+    return new AnsweringNodes(named, roster, single);
   }
 
   List<String> silent(Collection<String> heard) {

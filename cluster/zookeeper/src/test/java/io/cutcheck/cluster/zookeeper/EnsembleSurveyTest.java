@@ -2,7 +2,7 @@ package io.cutcheck.cluster.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.zookeeper.History.Mark;
+import io.cutcheck.cluster.zookeeper.ServerHistory.Mark;
 import io.cutcheck.cluster.zookeeper.ServerStatus.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * its server is of an earlier version. 0 is blank, and - is silent. Later letters were elected
  * earlier.
  */
-class SurveyTest {
+class EnsembleSurveyTest {
   @ParameterizedTest(name = "{0}: {1}")
   @CsvSource({
     "old and blank disks,           abc a 0,          go go go",
@@ -74,7 +74,7 @@ class SurveyTest {
     if (own == null) {
       return "-";
     }
-    Survey survey = new Survey(self, own, others, founders);
+    EnsembleSurvey survey = new EnsembleSurvey(self, own, others, founders);
     return survey.mustGiveWay() ? "aside" : survey.obstacle().isPresent() ? "wait" : "go";
   }
 
@@ -105,7 +105,7 @@ class SurveyTest {
         ensemble,
         ensemble,
         0,
-        word.contains("?") ? null : new History(marks, position),
+        word.contains("?") ? null : new ServerHistory(marks, position),
         word.contains("!") || word.contains("*"));
   }
 

@@ -2,13 +2,13 @@ package io.cutcheck.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.common.Vitals;
+import io.cutcheck.cluster.common.FatalErrors;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A real process runs a ZooKeeper server, whose library has its own idea of a thread's death. */
-class VitalsWithZooKeeperTest {
+class FatalErrorsWithZooKeeperTest {
   @Test
   void anErrorThatEndsAThreadStillEndsTheProcess(@TempDir Path folder) throws Exception {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -25,7 +25,7 @@ class VitalsWithZooKeeperTest {
   }
 
   static void main(String[] arguments) throws Exception {
-    Vitals.arm();
+    FatalErrors.arm();
     try {
       LoneServer.start(Path.of(arguments[0]));
       Runnable failing =

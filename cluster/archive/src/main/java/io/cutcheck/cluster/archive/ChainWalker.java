@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** Follows hashes backwards through the stretches of one disk. */
-record Ancestry(HolderLog log) {
+record ChainWalker(HolderLog log) {
   /** One answer has about this much. */
   static final int CHUNK_BYTES = 2 << 20;
 
   /** The predecessor of the oldest block here that leads to this one; empty if it is not here. */
   Optional<BlockId> reach(BlockId id) throws IOException {
-    List<Stretch> path = path(id);
+    List<BlockRange> path = path(id);
     return path.isEmpty() ? Optional.empty() : Optional.of(path.getLast().after());
   }
 
@@ -25,8 +25,8 @@ record Ancestry(HolderLog log) {
    * @param backwards whether the chunk ends with that block, or else starts at the position
    */
   List<LogBlock> read(long from, BlockId upTo, boolean backwards) throws IOException {
-    List<Stretch> path = path(upTo);
-    for (Stretch stretch : backwards ? path : path.reversed()) {
+    List<BlockRange> path = path(upTo);
+    for (BlockRange stretch : backwards ? path : path.reversed()) {
       long first = Math.max(from, stretch.after().position() + 1);
       long last = stretch.last().position();
       if (first <= last && (backwards || first == from)) {
@@ -56,13 +56,13 @@ record Ancestry(HolderLog log) {
   }
 
   /** The newest first. */
-  private List<Stretch> path(BlockId id) throws IOException {
-    List<Stretch> all = log.stretches();
-    var byLast = new HashMap<BlockId, Stretch>();
+  private List<BlockRange> path(BlockId id) throws IOException {
+    List<BlockRange> all = log.stretches();
+    var byLast = new HashMap<BlockId, BlockRange>();
     all.forEach(stretch -> byLast.put(stretch.last(), stretch));
-    var path = new ArrayList<Stretch>();
+    var path = new ArrayList<BlockRange>();
     for (BlockId wanted = id; ; wanted = path.getLast().after()) {
-      Stretch found = byLast.containsKey(wanted) ? byLast.get(wanted) : inside(all, wanted);
+      BlockRange found = byLast.containsKey(wanted) ? byLast.get(wanted) : inside(all, wanted);
       if (found == null) {
         return path;
       }
@@ -70,8 +70,8 @@ record Ancestry(HolderLog log) {
     }
   }
 
-  private Stretch inside(List<Stretch> all, BlockId id) throws IOException {
-    for (Stretch stretch : all) {
+  private BlockRange inside(List<BlockRange> all, BlockId id) throws IOException {
+    for (BlockRange stretch : all) {
       if (stretch.covers(id)
           && log.read(stretch, id.position(), id.position()).getFirst().id().equals(id)) {
         return stretch.upTo(id);

@@ -5,4 +5,4 @@ package io.cutcheck.cluster.catalog;
  * acknowledges nothing for lack of a second machine or zone, since it is no client's call, and the
  * node must serve the drain that ends this.
  */
-public interface Introduction<R> extends Command<R> {}
+public interface StartupCommand<R> extends Command<R> {}

@@ -11,16 +11,16 @@ import java.util.Arrays;
  * @param offsets where each record starts, and where the last ends. Longer stretches share the
  *     array, and write only beyond what this one reads
  */
-record Stretch(Path file, BlockId after, BlockId last, int[] offsets) {
-  static Stretch empty(Path file, BlockId after, int offset) {
-    return new Stretch(file, after, after, new int[] {offset});
+record BlockRange(Path file, BlockId after, BlockId last, int[] offsets) {
+  static BlockRange empty(Path file, BlockId after, int offset) {
+    return new BlockRange(file, after, after, new int[] {offset});
   }
 
-  Stretch plus(LogBlock block) {
+  BlockRange plus(LogBlock block) {
     int count = Math.toIntExact(block.position() - after.position());
     int[] longer = count < offsets.length ? offsets : Arrays.copyOf(offsets, 2 * count);
-    longer[count] = end() + Segments.recordBytes(block);
-    return new Stretch(file, after, block.id(), longer);
+    longer[count] = end() + LogSegments.recordBytes(block);
+    return new BlockRange(file, after, block.id(), longer);
   }
 
   boolean covers(BlockId id) {
@@ -39,7 +39,7 @@ record Stretch(Path file, BlockId after, BlockId last, int[] offsets) {
   }
 
   /** The same, up to a block that it is known to have. */
-  Stretch upTo(BlockId id) {
-    return new Stretch(file, after, id, offsets);
+  BlockRange upTo(BlockId id) {
+    return new BlockRange(file, after, id, offsets);
   }
 }

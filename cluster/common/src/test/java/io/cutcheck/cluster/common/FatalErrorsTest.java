@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A real process loses a thread. It exits with 0 only if it has stayed up. */
-class VitalsTest {
+class FatalErrorsTest {
   private static final List<long[]> HOARD = new ArrayList<>();
 
   @ParameterizedTest
@@ -25,7 +25,7 @@ class VitalsTest {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");
     Process process =
-        new ProcessBuilder(java, "-Xmx16m", "-cp", classes, VitalsTest.class.getName(), loss)
+        new ProcessBuilder(java, "-Xmx16m", "-cp", classes, FatalErrorsTest.class.getName(), loss)
             .redirectErrorStream(true)
             .start();
 
@@ -35,19 +35,21 @@ class VitalsTest {
   }
 
   static void main(String[] arguments) throws InterruptedException {
-    Vitals.arm();
+    FatalErrors.arm();
     Runnable bug =
         () -> {
           throw new IllegalStateException("a bug");
         };
     switch (arguments[0]) {
-      case "full heap" -> Thread.ofPlatform().start(VitalsTest::fillHeap).join();
+      case "full heap" -> Thread.ofPlatform().start(FatalErrorsTest::fillHeap).join();
       case "vital thread" ->
-          Thread.ofPlatform().uncaughtExceptionHandler(Vitals::lost).start(bug).join();
+          Thread.ofPlatform().uncaughtExceptionHandler(FatalErrors::lost).start(bug).join();
       case "passing shortage" ->
-          Thread.ofPlatform().start(Vitals.outlastingFullHeap(VitalsTest::failOnce)).join();
+          Thread.ofPlatform()
+              .start(FatalErrors.outlastingFullHeap(FatalErrorsTest::failOnce))
+              .join();
       case "task" -> {
-        new BackgroundTasks().once("a task", VitalsTest::fillHeap);
+        new BackgroundTasks().once("a task", FatalErrorsTest::fillHeap);
         Thread.sleep(Duration.ofSeconds(60));
       }
       default -> Thread.ofPlatform().start(bug).join();

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * Gives the old checks their failure rows and witnesses, which only their reports have. Until then
  * the gate takes their failures for ungrouped, and waits.
  */
-final class Fingerprints {
-  private static final Logger LOG = LoggerFactory.getLogger(Fingerprints.class);
+final class FingerprintBackfill {
+  private static final Logger LOG = LoggerFactory.getLogger(FingerprintBackfill.class);
   private static final int PAGE = 100;
   private static final int REPORTS_AT_ONCE = 8;
 
@@ -95,7 +95,7 @@ final class Fingerprints {
     }
   }
 
-  private Fingerprints() {}
+  private FingerprintBackfill() {}
 
   static void owe(Transaction tx, CheckRow check) {
     if (check.report() != null) {

@@ -3,8 +3,8 @@ package io.cutcheck.cluster.catalog.order;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
-import io.cutcheck.cluster.catalog.call.Absences;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.cluster.FailedRows;
 import io.cutcheck.cluster.catalog.lifecycle.PassedRunExpiry;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * One bounded step of each kind of work that no client waits to issue: orders and expiry. The
  * leader adds it to a block whenever it {@link #isDue}.
  */
-public final class WorkOff {
+public final class DueWork {
   /** A step ends with the row at which it has read so much. */
   static final long BYTES_A_STEP = 4 << 20;
 
@@ -28,25 +28,25 @@ public final class WorkOff {
   /** The clock is read at its last tick, so an age may be that much less than it seems. */
   private static final long TICK_MILLIS = 5_000;
 
-  private static final List<Chore> CHORES =
+  private static final List<BackgroundStep> CHORES =
       List.of(
-          new Chore(
+          new BackgroundStep(
               "failed rows",
               FailedRows::toForget,
               Orders.STEP,
               (tx, fault) -> tx.write(fault, null)),
-          new Chore("orders", Orders::open, 1, Orders::step),
-          new Chore(
+          new BackgroundStep("orders", Orders::open, 1, Orders::step),
+          new BackgroundStep(
               "old runs",
               rows -> RunExpiry.due(rows, cutoff(rows)),
               Orders.STEP,
               (tx, run) -> RunExpiry.expire(tx, run.lastText())),
-          new Chore(
+          new BackgroundStep(
               "passed runs",
               rows -> PassedRunExpiry.due(rows, passedCutoff(rows)),
               Orders.STEP,
               PassedRunExpiry::look),
-          new Chore(
+          new BackgroundStep(
               "rejected runs",
               rows ->
                   Stream.concat(
@@ -54,24 +54,24 @@ public final class WorkOff {
                       RejectedRuns.before(rows, true, Math.min(cutoff(rows), longAgo(rows)))),
               Orders.STEP,
               RejectedRuns::forget),
-          new Chore(
+          new BackgroundStep(
               "old batches",
               rows -> BatchTable.expired(rows, cutoff(rows)),
               1,
               (tx, batch) ->
                   Orders.start(tx, OrderRow.Kind.EXPIRE, Call.at(0), batch.lastText(), null)),
-          new Chore(
+          new BackgroundStep(
               "old absences",
-              rows -> Absences.before(rows, absencesCutoff(rows)),
+              rows -> Tombstones.before(rows, absencesCutoff(rows)),
               Orders.STEP,
-              Absences::forget),
-          new Chore(
+              Tombstones::forget),
+          new BackgroundStep(
               "old orders",
               rows -> Orders.finishedBefore(rows, longAgo(rows)),
               Orders.STEP,
               Orders::forget));
 
-  private WorkOff() {}
+  private DueWork() {}
 
   public static boolean isDue(Rows rows) {
     return CHORES.stream().anyMatch(chore -> chore.isDue(rows));

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * The store may know less than the tree, as the disk of a node that was down does. Whatever this
  * refuses, the old version's rebuild mends.
  */
-final class Soundness {
+final class OldCatalogCheck {
   /** How many of each a run's record recalls. Beyond that, it can't tell what it has seen. */
   private static final int MOST_TOKENS = 64;
 
@@ -45,7 +45,7 @@ final class Soundness {
   private final Map<String, Set<Long>> rejections = new ConcurrentHashMap<>();
 
   /** The retention is this node's flag. It counts only if the tree records none. */
-  Soundness(OldCatalog catalog, String id, Duration retention) {
+  OldCatalogCheck(OldCatalog catalog, String id, Duration retention) {
     this.catalog = catalog;
     this.id = id;
     predecessors = catalog.predecessors();

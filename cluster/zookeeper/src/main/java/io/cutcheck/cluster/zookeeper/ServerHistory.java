@@ -18,12 +18,12 @@ import java.util.List;
  * @param marks the latest ones, oldest first
  * @param reach the zxid up to which the disk has every mark of its history
  */
-record History(List<Mark> marks, long reach) {
+record ServerHistory(List<Mark> marks, long reach) {
   static final String PATH = "/cutcheck-history";
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  History {
+  ServerHistory {
     marks = List.copyOf(marks);
   }
 
@@ -41,16 +41,16 @@ record History(List<Mark> marks, long reach) {
     return marks.isEmpty() ? 0 : marks.getLast().millis();
   }
 
-  boolean contradicts(History other) {
+  boolean contradicts(ServerHistory other) {
     return isMissedBy(other) || other.isMissedBy(this);
   }
 
-  boolean sharesAMarkWith(History other) {
+  boolean sharesAMarkWith(ServerHistory other) {
     return marks.stream().anyMatch(other::has);
   }
 
   /** A mark stands for all before it, so only the last one that the other has passed matters. */
-  private boolean isMissedBy(History other) {
+  private boolean isMissedBy(ServerHistory other) {
     return marks.reversed().stream()
         .filter(mark -> mark.zxid() != 0 && mark.zxid() <= other.reach)
         .limit(1)

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param rowsAStep at most so many make a step
  * @param work what it does to one
  */
-record Chore(
+record BackgroundStep(
     String name,
     Function<Rows, Stream<Key>> due,
     int rowsAStep,
@@ -38,7 +38,7 @@ record Chore(
   }
 
   private void take(Transaction tx, List<Key> rows) {
-    long enough = tx.bytesRead() + WorkOff.BYTES_A_STEP;
+    long enough = tx.bytesRead() + DueWork.BYTES_A_STEP;
     for (int at = 0; at < rows.size() && tx.bytesRead() <= enough; at++) {
       Key row = rows.get(at);
       FailedRows.attempt(tx, row, inner -> work.accept(inner, row));

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SoundnessTest {
+class OldCatalogCheckTest {
   private static final String FIXTURE = "io.cutcheck.cluster.migration.Fixture#";
 
   @TempDir Path folder;
@@ -101,7 +101,7 @@ class SoundnessTest {
                     loss(
                         name,
                         "a rejection in the batch only-rejected",
-                        SoundnessTest::loseRejection)));
+                        OldCatalogCheckTest::loseRejection)));
   }
 
   private static void loseRejection(Fixture fixture) throws Exception {

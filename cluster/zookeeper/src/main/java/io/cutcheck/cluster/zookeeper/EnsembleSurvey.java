@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * What the servers have said of their disks, and which {@link History} is the cluster's if they
- * differ. Positions in different histories can't be compared, so this comes before the {@link
+ * What the servers have said of their disks, and which {@link ServerHistory} is the cluster's if
+ * they differ. Positions in different histories can't be compared, so this comes before the {@link
  * RecoveryCheck}, to which a disk of another history is a blank one.
  *
  * <p>The cluster's history is the one that has a working quorum. Failing that it is the one on a
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * is, another has had a later election. Failing that it is the only one that is so known. Otherwise
  * the operator must choose. A disk gives way only to a majority, and is kept.
  */
-final class Survey {
+final class EnsembleSurvey {
   private final ServerAddress self;
   private final ServerStatus own;
   private final Ensemble founders;
@@ -29,7 +29,7 @@ final class Survey {
   private final Optional<Side> winner;
 
   /** {@code own} must have been read before the others were asked. */
-  Survey(
+  EnsembleSurvey(
       ServerAddress self,
       ServerStatus own,
       Map<ServerAddress, ServerStatus> others,

@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * disks answer, and none of them, nor the bucket, knows more. Whatever this refuses is left as the
  * old version can use it.
  */
-final class Preconditions {
+final class UpgradePreconditions {
 
-  private static final Logger LOG = LoggerFactory.getLogger(Preconditions.class);
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradePreconditions.class);
   private static final int MOST_NAMED = 10;
 
   /** Nodes that are restarted together come up over some seconds. */
@@ -36,7 +36,7 @@ final class Preconditions {
 
   private record Refusal(UpgradeRefused reason, List<Member> members, long atNanos) {}
 
-  private final Survey survey;
+  private final OldDiskSurvey survey;
   private final TreeCopies trees;
   private final Optional<OldBucket> bucket;
   private final int copies;
@@ -47,8 +47,8 @@ final class Preconditions {
   private volatile Refusal last;
   private volatile Set<Long> checkedTree;
 
-  Preconditions(
-      Survey survey, TreeCopies trees, Optional<OldBucket> bucket, int copies, Clock clock) {
+  UpgradePreconditions(
+      OldDiskSurvey survey, TreeCopies trees, Optional<OldBucket> bucket, int copies, Clock clock) {
     this.survey = survey;
     this.trees = trees;
     this.bucket = bucket;
@@ -150,7 +150,7 @@ final class Preconditions {
     if (catalog.roster().loss() != null && !catalog.roster().loss().isNull()) {
       throw UpgradeRefused.unsound("it has taken the place of one that was lost");
     }
-    Quorum quorum = Quorum.of(catalog, copies);
+    AnsweringNodes quorum = AnsweringNodes.of(catalog, copies);
     List<String> absent = quorum.silent(survey.peers().all().stream().map(Member::id).toList());
     if (!absent.isEmpty() && !clock.hasElapsed(STRAGGLERS, startedAtNanos)) {
       throw new Unavailable("the upgrade of the catalog waits for " + some(absent));
@@ -163,7 +163,9 @@ final class Preconditions {
     }
     if (bucket.isPresent()) {
       String id = lock.catalogId().orElseThrow();
-      bucket.get().requireKnownTo(new Soundness(catalog, id, survey.retention()), catalog, id);
+      bucket
+          .get()
+          .requireKnownTo(new OldCatalogCheck(catalog, id, survey.retention()), catalog, id);
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** What the leader has every member do with its own disk: hold it against the tree, and mark it. */
-record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peers) {
+record OldDiskSurvey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peers) {
   private static final String AUDIT = "/peer/upgrade/audit";
   private static final String MARK = "/peer/upgrade/mark";
 
@@ -55,7 +55,7 @@ record Survey(OldDisk disk, OldTree.Source trees, Duration retention, Peers peer
         throw UpgradeRefused.upgradedBefore("the disk of " + node);
       }
       if (id.isPresent()) {
-        disk.requireKnownTo(new Soundness(new OldCatalog(tree), id.get(), retention), node);
+        disk.requireKnownTo(new OldCatalogCheck(new OldCatalog(tree), id.get(), retention), node);
       } else if (disk.hasOldData()) {
         throw UpgradeRefused.unsound(
             "ZooKeeper has none, though the disk of " + node + " has data");
