@@ -66,7 +66,7 @@ The other changes since 3.0 add to their promises. P109 now also uses a backup t
 | K39 | the leader's death added 13 s | **Open**, as 7. On three idle nodes it added under a second |
 | K42 | no witness under `for` | See 11 |
 | K43 | ready before the files are back | Fixed. Tried with 10,600 runs, of which a node lost the last, and then its whole folder. It was paused as soon as it was ready, and had them all. 50 nodes are only simulated |
-| K44 | a cluster refuses a suite that `check` takes | Tried, and **[open](bugs/cluster-refuses-a-large-suite.md)** |
+| K44 | a cluster refuses a suite that `check` takes | Tried, and [mended](bugs/cluster-refuses-a-large-suite.md) |
 | K45 | 1,000 real machines, and the chart on Kubernetes | Not tried: neither was to be had |
 
 K40, K41 and K46 are questions and bars that only speed work can meet. The first two break P10 and P31, and are **open**.

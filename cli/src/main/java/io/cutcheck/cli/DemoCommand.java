@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -42,6 +43,18 @@ final class DemoCommand implements Callable<Integer> {
   // where ports or memory are short. No journal entry covers it.
   @Option(names = "--local", description = "Check in this process, with no cluster.")
   private boolean local;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The nodes serve HTTP on P to P+2 (default: free ports).")
+  private Integer port;
+
+  @Option(
+      names = "--keeper-port",
+      paramLabel = "K",
+      description = "Their ZooKeeper servers take K to K+11 (default: free ports).")
+  private Integer keeperPort;
 
   @Override
   public Integer call() throws IOException {
@@ -77,8 +90,12 @@ final class DemoCommand implements Callable<Integer> {
 
   private int submit(Path folder, Path run, Path suite) throws IOException {
     Path cluster = folder.resolve("cluster");
-    int port = FreePorts.freeBlock(NODES);
-    if (type("cluster", "up", "--nodes", NODES, "--dir", cluster, "--port", port) != 0) {
+    var up = new ArrayList<Object>(List.of("cluster", "up", "--nodes", NODES, "--dir", cluster));
+    up.addAll(List.of("--port", port == null ? FreePorts.freeBlock(NODES) : port));
+    if (keeperPort != null) {
+      up.addAll(List.of("--keeper-port", keeperPort));
+    }
+    if (type(up.toArray()) != 0) {
       return ExitCode.FAILED.number();
     }
     String servers =

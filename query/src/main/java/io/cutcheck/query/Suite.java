@@ -27,7 +27,7 @@ public record Suite(List<Question> questions, Optional<CommandTemplate> reproduc
   }
 
   public Suite {
-    questions = List.copyOf(questions);
+    questions = questions instanceof RereadQuestions ? questions : List.copyOf(questions);
   }
 
   public Suite(List<Question> questions) {

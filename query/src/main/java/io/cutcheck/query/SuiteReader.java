@@ -24,6 +24,15 @@ import java.util.Set;
 public final class SuiteReader {
   private static final int MOST_FILES = 256;
 
+  private static final int BYTES_A_WEIGHT = 35;
+
+  /** Questions of this weight stay in memory: about 50 MB, or a sixteenth of the heap. */
+  private static final long KEPT_WEIGHT =
+      Math.max(1_500_000, Runtime.getRuntime().maxMemory() / 16 / BYTES_A_WEIGHT);
+
+  private static final int CHARACTERS_A_PART = 3;
+  private static final int EXPANDED_A_CHARACTER = 16;
+
   /** A question's table. The file is null unless it is an included one. */
   private record Entry(QuestionTable table, Path includedFile, Path identity) {}
 
@@ -45,15 +54,25 @@ public final class SuiteReader {
    */
   private final Map<Path, Set<Path>> included = new HashMap<>();
 
-  /** Questions that share a file's {@code unset} also share what it resolves to. */
+  /**
+   * Questions that share a file's {@code unset} also share what it resolves to; null until then.
+   */
   private final Map<Map<String, UnsetType>, Map<String, UnsetType>> resolvedUnset =
       new IdentityHashMap<>();
 
   private final long mostParts;
   private final boolean traced;
   private final boolean stored;
+
+  /**
+   * What the questions keep beyond their text, at up to 150 bytes each: expanded tokens, uses of
+   * definitions and arguments, and copies of a file's {@code unset} names.
+   */
   private long parts;
+
+  private long keptWeight = KEPT_WEIGHT;
   private long length;
+  private long expanded;
   private boolean selfContained = true;
   private Optional<CommandTemplate> reproduce = Optional.empty();
 
@@ -84,6 +103,12 @@ public final class SuiteReader {
    */
   public static SuiteReader beyondLimits() {
     return new SuiteReader(Suite.Overrides.NONE, Long.MAX_VALUE, false, true);
+  }
+
+  /** As on a smaller heap. */
+  SuiteReader keeping(long weight) {
+    keptWeight = weight;
+    return this;
   }
 
   /** The suite in a file's text. With a null file, there is nothing for it to include. */
@@ -134,11 +159,13 @@ public final class SuiteReader {
     if (entries.containsKey("reproduce") && reproduce.isPresent()) {
       throw new SuiteError("a question is named like the setting reproduce; rename it");
     }
-    List<Question> questions = new ArrayList<>();
-    long expanded = 0;
-    for (Entry entry : entries.values()) {
+    List<Entry> inOrder = List.copyOf(entries.values());
+    var questions = new RereadQuestions(at -> reread(inOrder.get(at), shared));
+    long written = 0;
+    for (Entry entry : inOrder) {
+      Question question;
       try {
-        questions.add(question(entry, shared));
+        question = question(entry, shared);
       } catch (SuiteError e) {
         throw entry.includedFile() == null ? e : inFile(entry.includedFile(), e);
       }
@@ -147,8 +174,10 @@ public final class SuiteReader {
             "the suite expands to more than %d tokens, uses of definitions and copies of unset names; split it"
                 .formatted(mostParts));
       }
-      expanded += questions.getLast().query().text().length();
-      expanded += questions.getLast().notes().cause().map(Cause::length).orElse(0L);
+      written += question.query().written().length();
+      questions.append(question, written + CHARACTERS_A_PART * parts <= keptWeight);
+      expanded += question.query().text().length();
+      expanded += question.notes().cause().map(Cause::length).orElse(0L);
       if (expanded > Suite.MAX_LENGTH) {
         throw new SuiteError("the suite expands to more than " + Suite.MAX_LENGTH + " characters");
       }
@@ -160,7 +189,18 @@ public final class SuiteReader {
     if (checksUnused) {
       UnusedDefinitions.requireSound(shared, questions);
     }
-    return new Suite(unambiguous(chosen(questions)), reproduce);
+    return new Suite(unambiguous(chosen(questions.finished())), reproduce);
+  }
+
+  private Question reread(Entry entry, Definitions shared) {
+    long counted = parts;
+    try {
+      return question(entry, shared);
+    } catch (SuiteError e) {
+      throw new IllegalStateException("a question no longer parses: " + e.getMessage(), e);
+    } finally {
+      parts = counted;
+    }
   }
 
   private List<Question> unambiguous(List<Question> chosen) throws SuiteError {
@@ -207,20 +247,20 @@ public final class SuiteReader {
 
   private Question resolved(Question question, Definitions shared) {
     Map<String, UnsetType> declared = question.unset();
-    if (!resolvedUnset.containsKey(declared)) {
-      Map<String, UnsetType> all = UnsetParameters.resolved(declared, shared);
-      resolvedUnset.put(declared, all);
+    Map<String, UnsetType> all = resolvedUnset.get(declared);
+    if (all == null) {
+      all = UnsetParameters.resolved(declared, shared);
       parts += all.equals(declared) ? 0 : all.size();
     }
-    return question.withUnset(resolvedUnset.get(declared));
+    resolvedUnset.replace(declared, all);
+    return question.withUnset(all);
   }
 
-  /**
-   * What the suite that was read keeps in memory beyond its text, at up to 150 bytes each: expanded
-   * tokens, uses of definitions and arguments, and copies of a file's {@code unset} names.
-   */
-  public long parts() {
-    return parts;
+  /** What the suite that was read keeps of the heap, in characters of written text. */
+  public long weight() {
+    return length
+        + Math.min(keptWeight, CHARACTERS_A_PART * parts)
+        + expanded / EXPANDED_A_CHARACTER;
   }
 
   /** Whether the text that was read says all there is to say, with no other file or override. */
@@ -314,6 +354,7 @@ public final class SuiteReader {
     QuestionTable.FileSettings usual = QuestionTable.FileSettings.of(settings, file);
     usual.skew().ifPresent(skew -> includers.add(file, below, skew));
     files.add(usual);
+    resolvedUnset.put(usual.unset(), null);
     table(DeriveTable.KEY, settings).keySet().forEach(name -> fileOfDerived.put(name, usual));
     for (Map.Entry<String, Object> table : top.entrySet()) {
       String name = table.getKey();

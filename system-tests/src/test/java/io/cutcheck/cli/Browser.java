@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -149,6 +150,10 @@ final class Browser implements AutoCloseable {
     } catch (AssertionError e) {
       throw new AssertionError(e.getMessage() + "; " + address() + " says " + texts("main"), e);
     }
+  }
+
+  void resize(int width) {
+    driver.manage().window().setSize(new Dimension(width, 1000));
   }
 
   void hover(String selector) {

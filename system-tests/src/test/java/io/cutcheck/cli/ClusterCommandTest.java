@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,32 @@ class ClusterCommandTest {
   @AfterEach
   void down() {
     cluster("down");
+  }
+
+  @Test
+  void theKeepersPortsCanBeChosenOnce() throws Exception {
+    int port = FreePorts.freeBlock(5);
+    IntFunction<Ran> up =
+        keeper ->
+            cutcheck(
+                "cluster",
+                "up",
+                "--dir",
+                folder(),
+                "--nodes=1",
+                "--port",
+                port,
+                "--keeper-port",
+                keeper);
+    assertThat(up.apply(port - 3).err()).contains("--keeper-port needs room for 4 ports");
+    try (var taken = new ServerSocket(port + 4, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(up.apply(port + 1).err()).contains(taken.getLocalPort() + " is in use");
+    }
+
+    assertThat(up.apply(port + 1).exit()).isZero();
+
+    assertThat(FreePorts.isFree(port + 1)).isFalse();
+    assertThat(up.apply(port + 2).err()).contains("--keeper-port is " + (port + 1));
   }
 
   @Test

@@ -63,7 +63,8 @@ class HttpApiTest {
     assertThat(c.get("/v1/suites/s:1@x").is(200).text()).isEqualTo(suite);
     a.put("/v1/suites/bad", "[q]\nquery = 'possibly ('\n").is(422);
     a.put("/v1/suites/bad", new byte[] {(byte) 0xff}).is(422);
-    a.put("/v1/suites/bad", new byte[1 << 20]).is(413);
+    a.put("/v1/suites/bad", new byte[1 << 20]).is(422);
+    a.put("/v1/suites/bad", new byte[(12 << 20) + 1]).is(413);
     a.get("/v1/suites/bad").is(404);
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ final class TestCluster implements AutoCloseable {
                 nodes,
                 workers,
                 FreePorts.freeBlock(nodes),
+                OptionalInt.empty(),
                 secure,
                 Main.class.getName(),
                 List.of(flags)));

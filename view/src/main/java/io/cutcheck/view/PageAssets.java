@@ -25,8 +25,8 @@ public final class PageAssets {
   static final List<String> SAVED_MODULES =
       List.of(
           ("api arrows batch cancel cluster diagnosis diagram diagram-tools dom drawing geometry"
-                  + " groups home issues keyboard main path query-box run spread standing status"
-                  + " tooltips verdict")
+                  + " groups home issues keyboard main path progress query-box run spread standing"
+                  + " status tooltips verdict")
               .split(" "));
 
   private static final String HEAD_MARKER = "<!-- scripts and styles -->";

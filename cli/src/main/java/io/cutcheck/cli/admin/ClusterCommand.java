@@ -16,6 +16,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -80,6 +81,14 @@ public final class ClusterCommand {
         description = "Node i serves HTTP on P+i (default: 7700, or as before).")
     private Integer port;
 
+    @Option(
+        names = "--keeper-port",
+        paramLabel = "K",
+        description =
+            "The ZooKeeper servers take the ports from K on: 4 of them, from 3 nodes 12, and from 9"
+                + " nodes 20 (default: free ones, or as before).")
+    private Integer keeperPort;
+
     // Gains TLS and tokens (not measured). Off because this cluster is on loopback, and each client
     // would need the credentials. Turn it on where others share the machine, or to rehearse a real
     // cluster. journal/one-core.md has what the ciphers cost.
@@ -106,6 +115,7 @@ public final class ClusterCommand {
                 nodes != null ? nodes : old.map(c -> c.nodes().size()).orElse(3),
                 workers != null ? workers : old.map(c -> c.workers().size()).orElse(0),
                 port != null ? port : old.map(c -> c.urls().getFirst().getPort()).orElse(7700),
+                keeperPort == null ? OptionalInt.empty() : OptionalInt.of(keeperPort),
                 secure || old.map(LocalCluster::credentials).isPresent(),
                 Main.class.getName(),
                 nodeArguments);

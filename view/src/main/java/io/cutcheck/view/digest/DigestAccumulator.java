@@ -25,6 +25,11 @@ public final class DigestAccumulator {
   private static final int LONGEST_QUERY = 2000;
 
   private final List<Question> questions;
+
+  /** Each run reads these, and a large suite may have to parse a question again. */
+  private final List<String> names = new ArrayList<>();
+
+  private final List<Expectation> expectations = new ArrayList<>();
   private final Consequences consequences;
   private final int mostNames;
   private final List<Map<Status, Integer>> counts = new ArrayList<>();
@@ -53,7 +58,9 @@ public final class DigestAccumulator {
     this.partlyConfirmed = new int[questions.size()];
     this.millis = new long[questions.size()];
     this.notices = new RunGroups(mostNames);
-    for (Question _ : questions) {
+    for (Question question : questions) {
+      names.add(question.name());
+      expectations.add(question.expect());
       counts.add(new EnumMap<>(Status.class));
       groups.add(new RunGroups(mostNames));
       passing.add(new PassingRuns(tags));
@@ -106,9 +113,9 @@ public final class DigestAccumulator {
       VerdictSummary verdict = verdicts.get(index);
       counts.get(index).merge(verdict.status(), 1, Integer::sum);
       partlyConfirmed[index] += verdict.partlyConfirmed() ? 1 : 0;
-      Kind kind = verdict.problemKind(questions.get(index).expect());
+      Kind kind = verdict.problemKind(expectations.get(index));
       if (kind != null) {
-        String name = questions.get(index).name();
+        String name = names.get(index);
         Fingerprint print = prints.get(name);
         if (print != null && !print.question().equals(name)) {
           groups.get(index).addFollowing(print, run);
@@ -144,8 +151,8 @@ public final class DigestAccumulator {
   private Map<String, Fingerprint> fingerprints(List<VerdictSummary> verdicts) {
     Map<String, String> keys = new HashMap<>();
     for (int index = 0; index < verdicts.size(); index++) {
-      if (verdicts.get(index).problemKind(questions.get(index).expect()) == Kind.FAILED) {
-        keys.put(questions.get(index).name(), verdicts.get(index).key());
+      if (verdicts.get(index).problemKind(expectations.get(index)) == Kind.FAILED) {
+        keys.put(names.get(index), verdicts.get(index).key());
       }
     }
     return RunFingerprints.of(keys, consequences);
@@ -174,7 +181,7 @@ public final class DigestAccumulator {
             .mapToObj(
                 index ->
                     new BatchResults.QueryResult(
-                        questions.get(index).name(),
+                        names.get(index),
                         failedOf(index),
                         decidedOf(index),
                         reachedOf(index),
@@ -197,7 +204,7 @@ public final class DigestAccumulator {
 
   /** Null unless the query is expected to hold sometimes. */
   private Integer reachedOf(int index) {
-    return questions.get(index).expect() == Expectation.SOMETIMES ? heldOf(index) : null;
+    return expectations.get(index) == Expectation.SOMETIMES ? heldOf(index) : null;
   }
 
   private int heldOf(int index) {
@@ -207,7 +214,7 @@ public final class DigestAccumulator {
   /** A rejected run is undecided: it may have reached the state. A command needs several runs. */
   private boolean isUnreached(int index) {
     int judged = isBatch || runs > 1 ? runs : 0;
-    return questions.get(index).expect().isMissedOver(judged, decidedOf(index), heldOf(index));
+    return expectations.get(index).isMissedOver(judged, decidedOf(index), heldOf(index));
   }
 
   private PeakSpread spreadOf(int index) {
@@ -271,5 +278,13 @@ public final class DigestAccumulator {
         isUnreached(index),
         spreadOf(index),
         groups.get(index).list(passing.get(index)));
+  }
+
+  public String name(int question) {
+    return names.get(question);
+  }
+
+  public Expectation expectation(int question) {
+    return expectations.get(question);
   }
 }

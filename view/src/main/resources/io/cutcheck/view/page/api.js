@@ -26,6 +26,11 @@ const RETRIES = 5;
 /** The token lasts as long as the tab, and is never part of a link. */
 export const setToken = (token) => sessionStorage.setItem('token', token.replace(/[^!-~]/g, ''));
 
+export function signOut() {
+  sessionStorage.removeItem('token');
+  location.reload();
+}
+
 export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
 export const positionNow = async (signal) => (await (await request('GET', '/v1/cluster/position', { signal })).json()).position;
@@ -72,7 +77,7 @@ function whyNotSaved(key) {
 const troubles = new Map();
 
 function showTrouble(source, error) {
-  if (error) troubles.set(source, error.status === 401 ? 'The token is refused; reload to give another.' : error.message);
+  if (error) troubles.set(source, error.status === 401 ? 'The token is refused; sign out to give another.' : error.message);
   else troubles.delete(source);
   document.body.classList.toggle('stale', troubles.size > 0);
   document.querySelector('main').dataset.trouble = [...new Set(troubles.values())].join(' ');

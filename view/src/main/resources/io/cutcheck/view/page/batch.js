@@ -6,9 +6,10 @@ import { button, copyButton, errorNote, go, html, inBatch, link, number, path, p
 import { groupRow } from 'page/groups.js';
 import { HIDDEN, issuesOfBatch } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
+import { progressWatcher } from 'page/progress.js';
 import { coverage, peakSpread } from 'page/spread.js';
 import {
-  gateNote, isExploratory, kindOfBatch, loadResults, missingRuns, partNote, savedFailure, savedPart, shortNote, suitesThatCount, suiteTabs, worstOf,
+  gateNote, isExploratory, kindOfBatch, loadResults, partNote, savedFailure, savedPart, shortNote, suitesThatCount, suiteTabs, worstOf,
 } from 'page/standing.js';
 import { bar, description, severity, kindOf } from 'page/status.js';
 
@@ -52,15 +53,11 @@ const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tag
 
 function counts(digest) {
   const { runs, failed, passed, running } = digest;
-  const all = runs + missingRuns(digest);
   return [
     tagChips(digest), gateNote(digest), partNote(), shortNote(digest.short),
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
       tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
-    running > 0 && html('p.progress',
-      html('progress', { max: all, value: runs - running, 'aria-label': 'Progress' }),
-      `${number(runs - running)} of ${plural(all, 'run')} finished`),
   ];
 }
 
@@ -109,7 +106,8 @@ function unchecked(batch, about) {
 /** Follows one suite's digest. */
 async function suitePanel(batch, suite, signal) {
   const url = path('v1', 'batches', batch, 'checks', suite);
-  const [head, body] = [html('div'), html('div')];
+  const [head, progress, body] = [html('div'), html('div'), html('div')];
+  const progressOf = progressWatcher();
   const work = workButton(url, update);
   let names = FEW_NAMES;
   let last;
@@ -125,13 +123,14 @@ async function suitePanel(batch, suite, signal) {
       refresh(head, counts(digest));
       refresh(body, overview(digest, expand));
     }
+    refill(progress, progressOf(digest));
     work.offer(digest.running ? 'Cancel' : digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && 'Resume');
     // Even a finished batch may get more runs.
     return digest.running || digest.ungrouped ? 1 : 5;
   }
 
   await poll(signal, update);
-  return [head, work.element, body];
+  return [head, progress, work.element, body];
 }
 
 export async function batchScreen({ show, signal }, batch, wanted) {

@@ -47,6 +47,7 @@ export async function diagram({ source, run, reason, options, signal }) {
     [slider.min, slider.max] = limits();
     slider.value = view.at;
     tips.hide();
+    showLinkedLine();
   }
 
   function renderTools() {
@@ -111,10 +112,22 @@ export async function diagram({ source, run, reason, options, signal }) {
     timer = setTimeout(change, SETTLE_MILLIS);
   }
 
-  /** Shows an event's log line, and marks its past and future. */
-  function choose(lane, event) {
+  function showLine(lane, event) {
     const mark = shown.marks.find((one) => one.process === lane.process && one.event === event.number);
     refill(detail, html('b', `${lane.file}:${event.line}`), html('code', (mark ?? event).text));
+  }
+
+  /** A link's event may be outside the first window, so this is tried on each until it has a line. */
+  function showLinkedLine() {
+    for (const lane of detail.hasChildNodes() ? [] : shown.lanes) {
+      const event = lane.events.find(({ number }) => asked.event === `${lane.process}:${number}`);
+      if (event) showLine(lane, event);
+    }
+  }
+
+  /** Shows an event's log line, and marks its past and future. */
+  function choose(lane, event) {
+    showLine(lane, event);
     if (!saved) change({ event: `${lane.process}:${event.number}` });
   }
 

@@ -1,5 +1,6 @@
 // All of the page is built here, from elements and text nodes. Nothing is ever parsed as markup,
 // so whatever a log says stays text.
+import { signOut } from 'page/api.js';
 
 function populate(element, classes, parts) {
   element.classList.add(...classes.filter(Boolean));
@@ -77,7 +78,8 @@ export const pointAt = (text, { position, end }) => [
 ];
 
 export const errorNote = (error) =>
-  html(`p.note.${error.harmless ? '' : 'failed'}`, { role: 'alert' }, error.message);
+  html(`p.note.${error.harmless ? '' : 'failed'}`, { role: 'alert' }, error.message,
+    error.status === 403 && [' ', button('Use another token', signOut)]);
 
 /** The clipboard exists only on https and loopback. Elsewhere the reader copies by hand. */
 export function copyButton(label, text) {

@@ -1,5 +1,5 @@
 // Picks the screen that the address names. The address holds all that a link needs.
-import { saved, setToken } from 'page/api.js';
+import { saved, setToken, signOut } from 'page/api.js';
 import { batchScreen } from 'page/batch.js';
 import { clusterScreen } from 'page/cluster.js';
 import { button, errorNote, html, link, refill } from 'page/dom.js';
@@ -10,6 +10,7 @@ import { runScreen } from 'page/run.js';
 import { exitNote, savedPart } from 'page/standing.js';
 import { verdictScreen } from 'page/verdict.js';
 
+const signOutButton = document.getElementById('sign-out');
 let leaving;
 
 function openScreen(context, segments) {
@@ -45,6 +46,7 @@ async function route() {
     if (signal.aborted) return;
     document.title = [...crumbs.map(([text]) => text).reverse(), 'cutcheck'].join(' · ');
     document.body.classList.remove('loading');
+    signOutButton.hidden = Boolean(saved) || !sessionStorage.getItem('token');
     refill(document.getElementById('crumbs'), crumbs.map(([text, href]) => html('a', { href }, text)));
     refill(document.querySelector('main'), exitNote(), parts);
     scrollTo(0, 0);
@@ -67,5 +69,6 @@ if (saved) {
   }
 }
 listenForKeys();
+signOutButton.addEventListener('click', signOut);
 addEventListener('hashchange', route);
 route();

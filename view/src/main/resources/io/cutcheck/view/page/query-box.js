@@ -1,5 +1,5 @@
 // The query box. While the reader types it has a run plan the query, which also finds its errors.
-import { load, request, saved, setToken } from 'page/api.js';
+import { load, request, saved } from 'page/api.js';
 import { button, errorNote, go, html, inBatch, link, path, pointAt, refill } from 'page/dom.js';
 import { warningNotes } from 'page/status.js';
 
@@ -56,8 +56,7 @@ export function queryBox({ run, batch, whole, query = '', skew = '', signal }) {
   function refuse(text, error) {
     if (text === editor.text()) editor.mark(error.error);
     refill(answer, errorNote(error),
-      error.error && field.isConnected && html('pre.query', pointAt(text, error.error)),
-      error.status === 403 && button('Use another token', () => (setToken(''), location.reload())));
+      error.error && field.isConnected && html('pre.query', pointAt(text, error.error)));
   }
 
   /** Returns true if the query is invalid. */

@@ -25,7 +25,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +59,7 @@ final class JobAttempt {
   private final boolean hasFailedBefore;
   private volatile Validation validation;
   private volatile boolean validationIsRecorded;
+  private volatile long memoryToCheck;
   private Report header;
   private boolean news;
 
@@ -150,6 +150,7 @@ final class JobAttempt {
     synchronized (this) {
       header = Report.of(run.name(), trace, List.of());
     }
+    memoryToCheck = TraceLoader.memoryToCheck(run, suite);
     Relay.run(permit, relay -> takeTurns(relay, trace, options));
     return null;
   }
@@ -167,11 +168,21 @@ final class JobAttempt {
 
   /** The open question that has had the fewest turns, or -1. */
   private synchronized int next() {
-    return open.stream().min(Comparator.comparingInt(job::turnsOf)).orElse(-1);
+    return firstInTurn(-1);
   }
 
-  private synchronized List<Integer> openInTurn() {
-    return open.stream().sorted(Comparator.comparingInt(job::turnsOf)).toList();
+  /** The same, without this one. An untried one ends the search, since a suite may have 100,000. */
+  private synchronized int firstInTurn(int without) {
+    int first = -1;
+    for (int at : open) {
+      if (at != without && (first < 0 || job.turnsOf(at) < job.turnsOf(first))) {
+        first = at;
+        if (job.turnsOf(first) < 0) {
+          break;
+        }
+      }
+    }
+    return first;
   }
 
   private boolean decide(
@@ -182,12 +193,12 @@ final class JobAttempt {
       Function<QuestionContext, CheckOptions> options) {
 
     Question question = recorded.toAsk(at, suite.questions().get(at)).on(trace);
-    long memory = TraceLoader.memoryToSuspend(run, suite, question);
+    long memory = TraceLoader.memoryToSuspend(run, memoryToCheck, question);
     var turns =
         new QuestionTurns(
             at,
             job,
-            this::openInTurn,
+            this::firstInTurn,
             permit,
             relay,
             run.facts().events(),

@@ -34,15 +34,15 @@ public final class QuestionMemory {
    */
   public static long ofLargest(List<Question> questions, long events) {
     boolean hasRows =
-        Lists.any(
-            questions,
-            it ->
-                it.query().hasTabularForm()
-                    || !it.query().additions().isEmpty()
-                    || it.query().modality() == Modality.FINALLY);
+        questions.stream()
+            .anyMatch(
+                it ->
+                    it.query().hasTabularForm()
+                        || !it.query().additions().isEmpty()
+                        || it.query().modality() == Modality.FINALLY);
     boolean hasWindows =
         events >= EngineLimits.LEAST_EVENTS_FOR_WINDOWS
-            && Lists.any(questions, QuestionMemory::isLikelyForWindows);
+            && questions.stream().anyMatch(QuestionMemory::isLikelyForWindows);
     return Math.max(
         hasRows ? ROW_BYTES_AN_EVENT * events : 0, hasWindows ? WINDOW_BYTES_AN_EVENT * events : 0);
   }

@@ -7,11 +7,10 @@ import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.query.meter.SafePoint;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The turns of one question within an attempt at a job, kept at its safe points. When a turn is up
@@ -21,7 +20,7 @@ import java.util.function.Supplier;
 final class QuestionTurns implements SafePoint {
   private final int at;
   private final QueuedJob job;
-  private final Supplier<List<Integer>> open;
+  private final IntUnaryOperator firstInTurn;
   private final Permit permit;
   private final Relay relay;
   private final long events;
@@ -33,13 +32,14 @@ final class QuestionTurns implements SafePoint {
   private volatile boolean cancelled;
 
   /**
-   * @param open the places of the job's open questions, the one whose turn is next first
+   * @param firstInTurn the place of the open question whose turn is next, leaving out the given
+   *     one; -1 for none
    * @param memory what the question holds while it is suspended
    */
   QuestionTurns(
       int at,
       QueuedJob job,
-      Supplier<List<Integer>> open,
+      IntUnaryOperator firstInTurn,
       Permit permit,
       Relay relay,
       long events,
@@ -47,7 +47,7 @@ final class QuestionTurns implements SafePoint {
       Runnable onTurn) {
     this.at = at;
     this.job = job;
-    this.open = open;
+    this.firstInTurn = firstInTurn;
     this.permit = permit;
     this.relay = relay;
     this.events = events;
@@ -58,10 +58,10 @@ final class QuestionTurns implements SafePoint {
   /** Begins a turn of a question that has had so much time already. */
   void begin(Duration used) {
     var limits = TimeLimits.forQuestion(job.usualClass(), events, Math.max(0, job.turnsOf(at)));
-    List<Integer> others = open.get().stream().filter(other -> other != at).toList();
-    othersAreUntried = others.stream().anyMatch(other -> job.turnsOf(other) < 0);
+    int other = firstInTurn.applyAsInt(at);
+    othersAreUntried = other >= 0 && job.turnsOf(other) < 0;
     Duration time = othersAreUntried ? limits.patience() : limits.turn();
-    slice = others.isEmpty() ? Optional.empty() : Optional.of(time);
+    slice = other < 0 ? Optional.empty() : Optional.of(time);
     onTurn.run();
     permit.resumeQuestion(job.classOf(at), limits, used);
     permit.reach();
@@ -86,7 +86,7 @@ final class QuestionTurns implements SafePoint {
   private void letOthersGo() {
     Duration used = permit.questionTime();
     job.markLong(at, permit.hasHadItsTurn());
-    int next = open.get().getFirst();
+    int next = firstInTurn.applyAsInt(-1);
     if (next != at) {
       cancelled = true; // Unless it comes back from there.
       relay.suspend(at, next, memory);

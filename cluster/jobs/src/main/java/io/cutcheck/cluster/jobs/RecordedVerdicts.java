@@ -30,17 +30,18 @@ import java.util.stream.Stream;
  * What the catalog knows of a check's final verdicts, which is all that is left of them once their
  * report is lost. A new report must have the same statuses, though another engine may decide more
  * or less than the one that gave them.
+ *
+ * @param areOwn whether this engine gave all of them, so that it must give the very same again
  */
-record RecordedVerdicts(Findings found) {
+record RecordedVerdicts(Findings found, boolean areOwn) {
   private static final String RECORDED = "recorded";
   private static final String LOST = "the report of an earlier engine was lost";
   private static final String NO_WITNESS =
       ". The first status stands, but its witness is not found again; to look further, check the"
           + " run against a new version of the suite";
 
-  /** Whether this engine gave all of them, so that it must give the very same again. */
-  boolean areOwn() {
-    return Report.ENGINE.equals(found.engine()) || !found.results().anyFinal();
+  RecordedVerdicts(Findings found) {
+    this(found, Report.ENGINE.equals(found.engine()) || !found.results().anyFinal());
   }
 
   Status status(int at) {

@@ -22,16 +22,10 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /** The parsed suites. A version never changes, and no other ever has its id. */
 public final class SuiteCache {
-  /** As {@link SuiteReader#parts} counts them, in a suite that is new. */
-  private static final int MOST_PARTS = 500_000;
-
-  private static final int CHARACTERS_A_PART = 3;
-  private static final int EXPANDED_A_CHARACTER = 16;
-
-  /** In characters of written text. The heaviest new suite fits. */
+  /** In characters of written text. The heaviest suite fits. */
   private static final int CACHED_WEIGHT = 5 << 19;
 
-  /** An older suite may be heavier. If it were not kept, each check would hold a copy. */
+  /** A large heap keeps more of a suite. If it were not cached, each check would hold a copy. */
   private static final int MOST_WEIGHT = 9 << 18;
 
   /** For the suites that readers' calls have. Only two heavy ones may take the last quarter. */
@@ -66,9 +60,13 @@ public final class SuiteCache {
     }
   }
 
-  private record Parsed(Suite suite, int weight) {
+  private record Parsed(Suite suite, long wholeWeight) {
+    int weight() {
+      return (int) Math.min(wholeWeight, MOST_WEIGHT);
+    }
+
     boolean isHeavy() {
-      return weight >= HEAVY_FROM;
+      return wholeWeight >= HEAVY_FROM;
     }
   }
 
@@ -93,11 +91,11 @@ public final class SuiteCache {
     this.catalog = catalog;
   }
 
-  /** Parses a suite that a client has sent, unless it would take too much of the heap. */
+  /** Parses a suite that a client has sent. */
   public Suite parseNew(String text) throws SuiteError {
     parsing.lock();
     try {
-      return new SuiteReader(Suite.Overrides.NONE, MOST_PARTS).read(text, null);
+      return Suite.parse(text);
     } finally {
       parsing.unlock();
     }
@@ -129,7 +127,7 @@ public final class SuiteCache {
 
   /** The heap that a job's questions take, if they are a suite's. */
   long heapOf(JobRecord job) throws Unavailable {
-    return job.id().isSuite() ? BYTES_A_WEIGHT * parsed(keyOf(job)).weight() : 0;
+    return job.id().isSuite() ? BYTES_A_WEIGHT * parsed(keyOf(job)).wholeWeight() : 0;
   }
 
   private static SuiteKey keyOf(JobRecord job) {
@@ -203,9 +201,6 @@ public final class SuiteCache {
 
   private static Parsed parse(String text, SuiteReader reader) throws SuiteError {
     Suite suite = reader.read(text, null);
-    int expanded = suite.questions().stream().mapToInt(q -> q.query().text().length()).sum();
-    long weight =
-        text.length() + CHARACTERS_A_PART * reader.parts() + expanded / EXPANDED_A_CHARACTER;
-    return new Parsed(suite, (int) Math.min(weight, MOST_WEIGHT));
+    return new Parsed(suite, reader.weight());
   }
 }

@@ -91,10 +91,10 @@ public final class TraceLoader {
   }
 
   /** What one of the suite's questions holds beside the trace, while another has its turn. */
-  static long memoryToSuspend(RunRow run, Suite suite, Question question) {
+  static long memoryToSuspend(RunRow run, long toCheckSuite, Question question) {
     long shared = BASE_BYTES + run.facts().memoryBytes();
     return SUSPENDED_BASE_BYTES
-        + memoryToCheck(run, suite)
+        + toCheckSuite
         - shared
         + QuestionMemory.of(question, run.facts().processes());
   }

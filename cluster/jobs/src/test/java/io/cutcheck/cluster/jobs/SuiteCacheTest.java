@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class SuiteCacheTest {
   @Test
-  void aSmallSuiteThatWouldTakeMuchHeapIsRefused() {
+  void aSuiteIsRefusedOnlyWhereCheckRefusesIt() throws SuiteError {
     String chain = lines(180, n -> "d%d = 'd%d'".formatted(n + 1, n));
     String powers =
         lines(5, n -> "e%d = '%s'".formatted(n + 1, ("e" + n + "+").repeat(9) + "e" + n));
@@ -31,9 +31,9 @@ class SuiteCacheTest {
 
     assertThatThrownBy(() -> suites.parseNew(define + "e0 = 'd180'\n" + questions(1, "e4", "")))
         .hasMessageContaining("uses definitions and arguments more than");
-    assertThatThrownBy(() -> suites.parseNew(define + "e0 = '1'\n" + questions(100, "e4", "")))
-        .hasMessageContaining("500000 tokens");
-    assertThatThrownBy(() -> suites.parseNew(unset + questions(2000, "1", "unset.own = 0")))
+    assertThat(suites.parseNew(define + "e0 = '1'\n" + questions(20, "e4", "")).questions())
+        .hasSize(20);
+    assertThatThrownBy(() -> suites.parseNew(unset + questions(2100, "1", "unset.own = 0")))
         .hasMessageContaining("copies of unset names");
   }
 

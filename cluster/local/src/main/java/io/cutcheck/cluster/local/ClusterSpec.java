@@ -1,12 +1,15 @@
 package io.cutcheck.cluster.local;
 
+import io.cutcheck.cluster.zookeeper.ServerAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * The cluster that is asked for.
  *
  * @param port node i serves HTTP on this plus i
+ * @param keeperPort the first of the ZooKeeper servers' ports; empty for free ones, or as before
  * @param secure whether every port asks for the credentials in the folder's "credentials"
  * @param mainClass the program that has the {@code node} command, on this JVM's class path
  * @param nodeArguments further flags for every node
@@ -16,6 +19,7 @@ public record ClusterSpec(
     int nodes,
     int workers,
     int port,
+    OptionalInt keeperPort,
     boolean secure,
     String mainClass,
     List<String> nodeArguments) {
@@ -33,6 +37,11 @@ public record ClusterSpec(
     }
     folder = folder.toAbsolutePath().normalize();
     nodeArguments = List.copyOf(nodeArguments);
+  }
+
+  /** How many ports in a row a new cluster's ZooKeeper servers take. */
+  int keeperPorts() {
+    return zooKeeperServers() * ServerAddress.PORTS;
   }
 
   /**

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.security.Credentials;
-import io.cutcheck.cluster.zookeeper.ServerAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -128,10 +127,14 @@ public record LocalCluster(
   private static NodeCommandLines commandsFor(ClusterSpec plan, FurtherFlags flags)
       throws IOException {
     if (!existsIn(plan.folder())) {
-      int port = FreePorts.freeBlock(plan.zooKeeperServers() * ServerAddress.PORTS, plan.port());
-      return new NodeCommandLines(plan, plan.zooKeeperServers(), port, flags);
+      return new NodeCommandLines(plan, plan.zooKeeperServers(), newKeeperPort(plan), flags);
     }
     LocalCluster old = read(plan.folder());
+    if (plan.keeperPort().orElse(old.keeperPort) != old.keeperPort) {
+      throw new IllegalArgumentException(
+          "%s holds a cluster whose --keeper-port is %d for good; leave that option out"
+              .formatted(plan.folder(), old.keeperPort));
+    }
     if (plan.nodes() < old.nodes.size()) {
       throw new IllegalArgumentException(
           "%s holds a cluster of %d nodes, whose data fewer nodes would lack"
@@ -152,6 +155,27 @@ public record LocalCluster(
           "the cluster is running with other flags; take it down first");
     }
     return commands;
+  }
+
+  private static int newKeeperPort(ClusterSpec plan) throws IOException {
+    int count = plan.keeperPorts();
+    if (plan.keeperPort().isEmpty()) {
+      return FreePorts.freeBlock(count, plan.port());
+    }
+    int first = plan.keeperPort().getAsInt();
+    if (first < 1
+        || first > 65536 - count
+        || first < plan.port() + plan.nodes() && plan.port() < first + count) {
+      throw new IllegalArgumentException(
+          "--keeper-port needs room for %d ports, apart from the nodes' %d to %d"
+              .formatted(count, plan.port(), plan.port() + plan.nodes() - 1));
+    }
+    for (int port = first; port < first + count; port++) {
+      if (!FreePorts.isFree(port)) {
+        throw new IOException("port " + port + " is in use; try another --keeper-port");
+      }
+    }
+    return first;
   }
 
   static Path credentialsIn(Path folder) {

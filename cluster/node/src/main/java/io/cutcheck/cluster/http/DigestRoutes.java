@@ -4,6 +4,7 @@ import static io.cutcheck.cluster.http.GateRoutes.answering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.Baseline;
@@ -23,7 +24,9 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
   private static final int USUAL_NAMES = 10;
   private static final int MOST_NAMES = 500;
-  private static final int LARGEST_NIGHT = 4 << 20;
+
+  /** It lists each question of its suite. */
+  private static final int LARGEST_NIGHT = Transaction.LARGEST_ROW_BYTES;
 
   void addTo(Routes routes) {
     routes.get(

@@ -14,7 +14,8 @@ import java.util.Optional;
 
 /** The versions, which stay for good since reports refer to them, and the bare names' meanings. */
 public final class SuiteTable {
-  public static final int MAX_BYTES = 480 << 10;
+  /** The longest text that a suite may have, at three bytes a character. */
+  public static final int MAX_BYTES = 12 << 20;
 
   /**
    * A bare name that has ever had a meaning.

@@ -133,10 +133,10 @@ public final class BatchTally {
     boolean warned = ResultLetters.warned(results.statuses(), at);
     boolean partial = results.partlyConfirmed().contains(at);
     List<Integer> unknown = results.unknownStrings().getOrDefault(at, List.of());
-    unknownStrings.add(questions.get(at).name(), status, unknown);
+    unknownStrings.add(accumulator.name(at), status, unknown);
     doubted |= warned && unknown.isEmpty() || partial;
     var bare = new VerdictSummary(status, warned, partial, null, List.of());
-    Kind kind = bare.problemKind(questions.get(at).expect());
+    Kind kind = bare.problemKind(accumulator.expectation(at));
     if (kind == null) {
       return bare;
     }
