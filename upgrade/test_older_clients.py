@@ -39,8 +39,9 @@ def test_older_clients_are_refused_and_other_programs_are_not(lab):
     lab.start(NEW)
     assert command(lab, NEW, "cluster", "init").returncode == 0
     lab.await_ready()
-    write_runs(lab, "sound", "hiding", "second", "third")
-    (lab.folder / "hiding/c.json").write_text('{"set":{"x":true}}\n{"end":1}\n')
+    write_runs(lab, "sound", "hiding", "second", "third", "unseen")
+    for name in "hiding", "unseen":
+        (lab.folder / name / "c.json").write_text('{"set":{"x":true}}\n{"end":1}\n')
     assert command(lab, NEW, "submit", "sound", "--suite=s.toml", "--batch=whole", "--wait").returncode == 0
 
     for release in RELEASES:
@@ -48,6 +49,10 @@ def test_older_clients_are_refused_and_other_programs_are_not(lab):
         for runs in ["hiding"], ["hiding", "second", "third", f"--batch=b-{release}"]:
             done = command(lab, old, "submit", *runs, "--suite=s.toml", "--wait")
             assert done.returncode in (2, 4) and UPGRADE in done.stdout + done.stderr, (release, done)
+    for words in ["--parallel=2"], [f"--server=http://localhost:{lab.fixture.port}"]:
+        for more in [], ["--wait"], ["--wait", "--json", "--proofs"]:
+            done = command(lab, old_program(RELEASES[0]), "submit", "unseen", "--suite=s.toml", *words, *more)
+            assert done.returncode == 4 and "expected an integer" in done.stderr, (words, more, done)
     for release in RELEASES[-2:]:
         done = command(lab, old_program(release), "digest", "whole", "--fail-on-new")
         assert done.returncode == 2 and UPGRADE in done.stderr, (release, done)

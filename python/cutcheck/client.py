@@ -1,5 +1,6 @@
 """A client for a cluster's HTTP API."""
 
+import collections
 import contextlib
 import hashlib
 import http.client
@@ -18,6 +19,7 @@ import urllib.parse
 import urllib.request
 import warnings
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 
 from .checking import find_program
@@ -30,6 +32,7 @@ _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a lo
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _SHUNNED_SECONDS = 60
+_UPLOAD_WAITS = (1, 2, 4, 8, 16, 32)  # The seconds for which an upload will wait at the first node that it asks, and at the next ones.
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
 _INCLUDES = re.compile(rb"(?m)^(\xef\xbb\xbf)?\s*[\"']?include[\"']?\s*=")
 _API_VERSION = "4"
@@ -62,6 +65,8 @@ class Client:
         self._servers = [url.strip().rstrip("/") for url in urls]
         self._current = 0
         self._shunned_until = {}
+        self._open_uploads = collections.Counter()
+        self._choosing = threading.Lock()
         self._token = (token or os.environ.get("CUTCHECK_TOKEN", "")).strip()
         if not (self._token.isascii() and self._token.isprintable()):  # http.client would quote it in its own error.
             raise ValueError("a token is one line of printable ASCII")
@@ -108,7 +113,6 @@ class Client:
                 self._tell_batch(batch, url)
                 raise
             try:
-                self._turn_to(run)
                 answer = self._call("PUT", url, archive, "application/x-tar")
             except ClusterError as error:
                 if error.status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:  # A proxy's refusal, which no node has seen.
@@ -190,11 +194,23 @@ class Client:
             warnings.warn(f"{run}: {warning}", stacklevel=2)
         return answer["rows"]
 
-    def _turn_to(self, run: str) -> None:
-        """The node that gets a run stores it, so runs are spread by their names, over the servers that have not just failed."""
-        sound = [at for at in range(len(self._servers)) if time.monotonic() >= self._shunned_until.get(at, 0)]
-        if sound:
-            self._current = sound[zlib.crc32(run.encode(errors="replace")) % len(sound)]
+    @contextlib.contextmanager
+    def _place_for_upload(self, url: str, tried: list) -> Iterator[int]:
+        """The server with the fewest of this client's uploads open, among those that have not just failed. Ties go by the run."""
+        first = zlib.crc32(url.encode())
+        with self._choosing:
+            now, count = time.monotonic(), len(self._servers)
+            at = min(
+                range(count),
+                key=lambda at: (now < self._shunned_until.get(at, 0), tried.count(at), self._open_uploads[at], (at - first) % count),
+            )
+            self._open_uploads[at] += 1
+        tried.append(at)
+        try:
+            yield at
+        finally:
+            with self._choosing:
+                self._open_uploads[at] -= 1
 
     def _await_validation(self, run: str, sha256: str) -> None:
         deadline = time.monotonic() + self._timeout
@@ -225,11 +241,19 @@ class Client:
         """Returns the answer and its Location. With `into`, the answer is written to that file."""
         deadline = time.monotonic() + self._timeout
         silence, patience = _SILENCE_SECONDS, _SOCKET_TIMEOUT_SECONDS
+        is_upload, tried = isinstance(body, Path), []
+        waits = list(_UPLOAD_WAITS) if is_upload and len(self._servers) > 1 else []
         while True:
-            pause = 0.2
+            pause, within = 0.2, waits[0] if waits else None
             try:
-                return self._send(method, url, body, content_type, silence, patience, into)
+                with self._place_for_upload(url, tried) if is_upload else contextlib.nullcontext(self._current) as at:
+                    self._current = at
+                    return self._send(self._servers[at], method, url, body, content_type, silence, patience, into, within)
             except urllib.error.HTTPError as error:
+                if waits and "Cutcheck-Upload-Wait" in error.headers:
+                    error.close()
+                    del waits[0]
+                    continue
                 failure = ClusterError(error.code, _problem(error))
                 if error.code not in _RETRIED_STATUSES:
                     raise failure from None
@@ -244,13 +268,13 @@ class Client:
                     patience *= 4
             if time.monotonic() + pause > deadline:
                 raise TimeoutError(f"{method} {url}: no server took it: {failure}") from failure
-            self._shunned_until[self._current] = time.monotonic() + _SHUNNED_SECONDS
-            self._current = (self._current + 1) % len(self._servers)
+            self._shunned_until[at] = time.monotonic() + _SHUNNED_SECONDS
+            self._current = (at + 1) % len(self._servers)
             time.sleep(pause)
 
-    def _send(self, method, url, body, content_type, silence, patience, into):
-        server = self._servers[self._current]
-        position = None if method == "GET" else self._position(server, silence)
+    def _send(self, server, method, url, body, content_type, silence, patience, into, within):
+        patience += within or 0
+        position = None if method == "GET" else self._position(server, silence, within)
         request = self._request(method, server + url)
         request.into = into
         if position:
@@ -265,9 +289,9 @@ class Client:
         request.data = body or None
         return self._answer(server, request, silence, patience)
 
-    def _position(self, server, silence):
+    def _position(self, server, silence, within):
         """With it, an attempt that is held back on its way undoes nothing that is done meanwhile. No write goes without."""
-        request = self._request("GET", server + _url("cluster", "position"))
+        request = self._request("GET", server + _url("cluster", "position", upload_within=within))
         if position := self._answer(server, request, silence, _SOCKET_TIMEOUT_SECONDS)[0].get("position"):
             return position
         raise http.client.HTTPException(f"{server} tells no position, as every node does")

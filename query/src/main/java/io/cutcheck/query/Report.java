@@ -100,6 +100,13 @@ public record Report(
   @Override
   public void write(JsonGenerator json) throws IOException {
     json.writeStartObject();
+    writeKeys(json);
+    VerdictJson.writeStats(stats, json);
+    json.writeEndObject();
+  }
+
+  /** All but the statistics. */
+  public void writeKeys(JsonGenerator json) throws IOException {
     json.writeStringField("run", run);
     json.writeStringField("engine", engine);
     json.writeNumberField("processes", processes);
@@ -114,7 +121,5 @@ public record Report(
       verdict.write(json);
     }
     json.writeEndArray();
-    VerdictJson.writeStats(stats, json);
-    json.writeEndObject();
   }
 }

@@ -2,6 +2,7 @@ package io.cutcheck.query;
 
 import io.cutcheck.trace.Problem;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ final class RunResultReader {
       case "sealed" -> sealed = json.bool();
       case "proofs" -> proofs = json.bool();
       case "warnings" -> warnings = json.list(JsonReader::string);
-      case "stats" -> stats = json.map(JsonReader::number);
+      case "stats" -> stats = json.map(it -> new BigDecimal(it.scalar()).longValueExact());
       case "verdicts" -> verdicts = json.list(VerdictJson::read);
       case "rejected" -> problems = json.list(RunResultReader::problem);
       default -> {}

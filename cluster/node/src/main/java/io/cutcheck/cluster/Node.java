@@ -3,6 +3,7 @@ package io.cutcheck.cluster;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.hooks.HookDispatcher;
@@ -21,6 +22,7 @@ import io.cutcheck.cluster.http.ReceiptFilter;
 import io.cutcheck.cluster.http.RecoveryRoutes;
 import io.cutcheck.cluster.http.Routes;
 import io.cutcheck.cluster.http.TeamRoutes;
+import io.cutcheck.cluster.http.UploadBacklog;
 import io.cutcheck.cluster.http.WorkRoutes;
 import io.cutcheck.cluster.http.WorkerRoutes;
 import io.cutcheck.cluster.keeper.CatalogService;
@@ -64,6 +66,7 @@ public final class Node implements AutoCloseable {
   private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
 
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
+  private final UploadBacklog backlog = new UploadBacklog(Clock.SYSTEM);
   private final Readiness readiness = new Readiness();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -164,7 +167,8 @@ public final class Node implements AutoCloseable {
 
   private void addRoutes(SourceBuckets sources) {
     routes.guardPeers(new PeerGuard(peers));
-    new WorkRoutes(catalog, store, sources, services, settings.jobs(), settings.place().url())
+    new WorkRoutes(
+            catalog, store, sources, services, backlog, settings.jobs(), settings.place().url())
         .addTo(routes, tasks.clock());
     new WorkerRoutes(
             catalog, peers, store, services.jobs(), settings.place().credentials(), this::obstacle)
@@ -190,6 +194,7 @@ public final class Node implements AutoCloseable {
             store::copies,
             this::obstacle,
             this::status,
+            backlog,
             metrics)
         .addTo(routes);
   }

@@ -2,6 +2,7 @@ package io.cutcheck.cluster;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.coordination.Coordination;
 import io.cutcheck.cluster.coordination.CoordinationFlags;
@@ -12,6 +13,7 @@ import io.cutcheck.cluster.http.NodeStatus;
 import io.cutcheck.cluster.http.PeerGuard;
 import io.cutcheck.cluster.http.Readiness;
 import io.cutcheck.cluster.http.Routes;
+import io.cutcheck.cluster.http.UploadBacklog;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.testkit.Eventually;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -57,7 +59,15 @@ public final class Neighbour implements AutoCloseable {
     var real = new Routes();
     real.guardPeers(new PeerGuard(peers));
     new ClusterRoutes(
-            catalog, peers, coordination, () -> 0, () -> 3, Optional::empty, this::status, metrics)
+            catalog,
+            peers,
+            coordination,
+            () -> 0,
+            () -> 3,
+            Optional::empty,
+            this::status,
+            new UploadBacklog(Clock.SYSTEM),
+            metrics)
         .addTo(real);
     var readiness = new Readiness();
     readiness.open();

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
+import java.util.function.Predicate;
 
 /**
  * Ends one attempt at a call once no byte of it has moved for too long. Probes can't tell that:
@@ -23,14 +24,34 @@ final class AttemptDeadline {
     }
   }
 
+  /** The node is passed over, since another should be quicker. */
+  static final class Behind extends IOException {}
+
   private final Duration allowed;
+  private final Predicate<Duration> isOverdue;
+  private final long begunAtNanos = System.nanoTime();
   private volatile long movedAtNanos = System.nanoTime();
 
   AttemptDeadline(Duration allowed) {
-    this.allowed = allowed;
+    this(allowed, _ -> false);
   }
 
-  void check() throws Passed {
+  /**
+   * @param isOverdue whether an attempt of this age is better made elsewhere, though it may move
+   */
+  AttemptDeadline(Duration allowed, Predicate<Duration> isOverdue) {
+    this.allowed = allowed;
+    this.isOverdue = isOverdue;
+  }
+
+  Duration age() {
+    return Duration.ofNanos(System.nanoTime() - begunAtNanos);
+  }
+
+  void check() throws Passed, Behind {
+    if (isOverdue.test(age())) {
+      throw new Behind();
+    }
     if (System.nanoTime() - movedAtNanos > allowed.toNanos()) {
       throw new Passed(allowed);
     }

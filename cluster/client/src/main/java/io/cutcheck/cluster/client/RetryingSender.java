@@ -24,14 +24,13 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 
-/** Sends a call to the nodes in turn until one answers it. Every call is safe to repeat. */
+/** Sends a call to one node after another until one answers it. Every call is safe to repeat. */
 final class RetryingSender implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofMillis(250);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(4);
@@ -54,19 +53,36 @@ final class RetryingSender implements AutoCloseable {
   static final Duration FIRST_DEADLINE = Duration.ofSeconds(35);
 
   private static final int DEADLINE_GROWTH = 4;
+
+  /**
+   * An upload first looks for a node at which it would wait for less than this, and then for twice
+   * as long at each that it passes over. So it finds a short line if there is one, and is never put
+   * off for long.
+   */
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(64);
+
+  /** Sending a large upload again costs more than waiting for a node that is short of CPU. */
+  private static final int BYTES_A_SILENT_MILLISECOND = 10_000;
+
   private static final Pattern WAIT = Pattern.compile("[?&]wait=(\\d{1,9})");
   private static final String POSITION = "/v1/cluster/position";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final List<ServerHealth> servers;
+  /**
+   * @param within how long an upload will wait at this node, or null if it has no other
+   */
+  private record Manner(boolean early, Duration within) {}
+
+  private final ServerChoice servers;
+  private final UploadTimes uploadTimes = new UploadTimes();
   private final String token;
   private final Duration patience;
   private final Duration firstDeadline;
   private final HttpClient http;
   private final ReceiptExchange receipts;
   private volatile boolean warm;
-  private final AtomicInteger turn =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 20));
 
   /** The first failure since a call was last served, or null. */
   private final AtomicReference<Long> failingSinceNanos = new AtomicReference<>();
@@ -99,7 +115,7 @@ final class RetryingSender implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
-    this.servers = urls.stream().map(url -> new ServerHealth(url, http)).toList();
+    this.servers = new ServerChoice(urls, http);
   }
 
   /**
@@ -145,8 +161,11 @@ final class RetryingSender implements AutoCloseable {
     // A rebuild takes as long as the archive does to read.
     Duration allowed = path.startsWith("/admin/") ? LONGEST_CALL : firstDeadline;
     long excusedUntil = start;
+    Duration within = early && servers.size() > 1 ? FIRST_WAIT : null;
+    ServerHealth server = null;
     for (int attempt = 1; ; attempt++) {
-      ServerHealth server = next();
+      server = servers.next(early, server);
+      AttemptDeadline deadline = deadline(allowed.plus(waitOf(path)), within, body);
       ClusterException failure;
       long pauseMillis = attempt < Math.min(servers.size(), 3) ? 0 : 300;
       try {
@@ -154,17 +173,20 @@ final class RetryingSender implements AutoCloseable {
             attempt(
                 server,
                 allowedSilence(silences, body),
-                new AttemptDeadline(allowed.plus(waitOf(path))),
+                deadline,
                 method,
                 path,
                 body,
                 reader,
-                early);
+                new Manner(early, within));
         int status = response.statusCode();
 
         if (status < 500 && status != 408 && status != 429) {
           failingSinceNanos.set(null);
           warm = true;
+          if (early && status < 300) {
+            uploadTimes.add(body.contentLength(), deadline.age());
+          }
           return response;
         }
         failure =
@@ -173,6 +195,14 @@ final class RetryingSender implements AutoCloseable {
           pauseMillis =
               Math.min(1000 * secondsToWait(response), Math.max(1000, patience.toMillis()));
         }
+      } catch (AttemptDeadline.Behind _) {
+        while (within.compareTo(deadline.age()) < 0) {
+          within = within.multipliedBy(2);
+        }
+        server.isBehindBy(within);
+        within = within.multipliedBy(2);
+        attempt--;
+        continue;
       } catch (ClusterException e) {
         throw e;
       } catch (IOException e) {
@@ -186,6 +216,8 @@ final class RetryingSender implements AutoCloseable {
         if (isRefusedCertificate(e)) {
           throw failure;
         }
+      } finally {
+        server.openUploads().addAndGet(early ? -1 : 0);
       }
       long now = System.nanoTime();
       // While an attempt that was given up may go on, that can be why the next is refused.
@@ -199,6 +231,18 @@ final class RetryingSender implements AutoCloseable {
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));
     }
+  }
+
+  private AttemptDeadline deadline(Duration allowed, Duration within, BodyPublisher body) {
+    if (within == null) {
+      return new AttemptDeadline(allowed);
+    }
+    return new AttemptDeadline(
+        allowed.plus(within),
+        age ->
+            within.compareTo(LONGEST_WAIT) < 0
+                && age.compareTo(within) > 0
+                && uploadTimes.isOverdue(body.contentLength(), age));
   }
 
   /** A proxy may send a date instead, which is by another clock than ours. */
@@ -235,25 +279,18 @@ final class RetryingSender implements AutoCloseable {
         && (failure instanceof CertificateException || isRefusedCertificate(failure.getCause()));
   }
 
-  /** The next usable one or, if there is none, just the next. */
-  private ServerHealth next() {
-    ServerHealth server = null;
-    for (int i = 0; i <= servers.size(); i++) {
-      server = servers.get(Math.floorMod(turn.getAndIncrement(), servers.size()));
-      if (server.isUsable()) {
-        break;
-      }
-    }
-    return server;
-  }
-
   /** With nowhere else to go, there is less reason to hurry. */
   private Duration allowedSilence(int silences, BodyPublisher body) {
     boolean cheap = body.contentLength() >= 0 && body.contentLength() <= CHEAP_BYTES;
     if (cheap && warm && silences == 0 && servers.size() > 1) {
       return SILENCE.dividedBy(2);
     }
-    return SILENCE.multipliedBy(Math.min(MOST_SILENCES, silences + (servers.size() == 1 ? 2 : 1)));
+    return SILENCE
+        .multipliedBy(Math.min(MOST_SILENCES, silences + (servers.size() == 1 ? 2 : 1)))
+        .plusMillis(
+            cheap
+                ? 0
+                : Math.min(SILENCE.toMillis(), body.contentLength() / BYTES_A_SILENT_MILLISECOND));
   }
 
   /**
@@ -268,26 +305,46 @@ final class RetryingSender implements AutoCloseable {
       String path,
       BodyPublisher body,
       BodyHandler<byte[]> reader,
-      boolean early)
+      Manner manner)
       throws IOException, InterruptedException {
     var request = request(server, path).method(method, deadline.watching(body));
-    if (early) {
+    if (manner.early) {
       request.header("Prefer", ApiHeaders.RESPOND_ASYNC);
     }
     if (!method.equals("GET") && path.startsWith("/v1/")) {
-      HttpResponse<byte[]> position =
-          exchange(
-              server,
-              allowedSilence,
-              deadline,
-              request(server, POSITION),
-              BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> position = position(server, allowedSilence, deadline, manner.within);
       if (position.statusCode() != 200) {
         return position;
       }
       request.header(ApiHeaders.SENT_AT, JSON.readTree(position.body()).path("position").asText());
     }
     return exchange(server, allowedSilence, deadline, request, reader);
+  }
+
+  /** For an upload, it also asks whether the node is behind. One that is slow to answer is. */
+  private HttpResponse<byte[]> position(
+      ServerHealth server, Duration allowedSilence, AttemptDeadline deadline, Duration within)
+      throws IOException, InterruptedException {
+    if (within == null || within.compareTo(LONGEST_WAIT) >= 0) {
+      return exchange(
+          server, allowedSilence, deadline, request(server, POSITION), BodyHandlers.ofByteArray());
+    }
+    var request = request(server, POSITION + "?upload_within=" + within.toSeconds());
+    try {
+      HttpResponse<byte[]> answer =
+          exchange(
+              server,
+              allowedSilence,
+              warm ? new AttemptDeadline(within) : deadline,
+              request,
+              BodyHandlers.ofByteArray());
+      if (answer.headers().firstValue(ApiHeaders.UPLOAD_WAIT).isEmpty()) {
+        return answer;
+      }
+    } catch (AttemptDeadline.Passed e) {
+      deadline.check();
+    }
+    throw new AttemptDeadline.Behind();
   }
 
   private HttpRequest.Builder request(ServerHealth server, String path) {

@@ -205,6 +205,37 @@ class RetryingSenderTest {
     }
   }
 
+  @Test
+  void anUploadPassesOverNodesThatAreBehindAndSendsItsBytesOnce() throws Exception {
+    var asked = new ConcurrentLinkedQueue<String>();
+    var urls = new ArrayList<URI>();
+    for (int node = 0; node < 2; node++) {
+      urls.add(answering(200));
+      servers.getLast().createContext("/v1/runs", call -> answer(call, 202));
+      servers
+          .getLast()
+          .createContext(
+              "/v1/cluster/position",
+              call -> {
+                String query = call.getRequestURI().getQuery();
+                asked.add(String.valueOf(query));
+                if (query != null) {
+                  call.getResponseHeaders().add("Cutcheck-Upload-Wait", "99");
+                }
+                try (call) {
+                  call.sendResponseHeaders(query == null ? 200 : 503, 2);
+                  call.getResponseBody().write("{}".getBytes(UTF_8));
+                }
+              });
+    }
+    try (var sender = new RetryingSender(urls, null, null, Duration.ZERO)) {
+      assertThat(sender.sendEarly("PUT", "/v1/runs/r", ofString("logs")).statusCode())
+          .isEqualTo(202);
+    }
+    assertThat(asked).startsWith("upload_within=1").endsWith("null").doesNotHaveDuplicates();
+    assertThat(received).containsExactly("PUT /v1/runs/r null logs");
+  }
+
   /** Starts a server that gives these statuses in turn, and then the last one for ever. */
   private URI answering(int... statuses) throws IOException {
     var left = new ConcurrentLinkedQueue<>(IntStream.of(statuses).boxed().toList());

@@ -22,5 +22,8 @@ public final class ApiHeaders {
   /** In an upload's {@code Prefer} (RFC 7240): it is to be answered before it is validated. */
   public static final String RESPOND_ASYNC = "respond-async";
 
+  /** On the refusal of a node that is behind: the seconds that an upload would wait there. */
+  public static final String UPLOAD_WAIT = "Cutcheck-Upload-Wait";
+
   private ApiHeaders() {}
 }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.TooLarge;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.security.Role;
@@ -32,6 +33,7 @@ final class BulkUploadRoutes {
   private final ResourceLookup lookup;
   private final ScratchFolder scratch;
   private final UploadIntake intake;
+  private final UploadBacklog backlog;
   private final Limits limits;
   private final long mostBytes;
   private final Semaphore receiving = new Semaphore(MOST_RECEIVING);
@@ -41,7 +43,12 @@ final class BulkUploadRoutes {
       new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 2, 32), true);
 
   BulkUploadRoutes(
-      ResourceLookup lookup, ScratchFolder scratch, UploadIntake intake, Limits limits) {
+      ResourceLookup lookup,
+      ScratchFolder scratch,
+      UploadIntake intake,
+      UploadBacklog backlog,
+      Limits limits) {
+    this.backlog = backlog;
     this.lookup = lookup;
     this.scratch = scratch;
     this.intake = intake;
@@ -59,7 +66,11 @@ final class BulkUploadRoutes {
     if (!receiving.tryAcquire()) {
       throw new Unavailable("this node has too many uploads open");
     }
-    try (ReceivedUpload body = receive(call)) {
+    try (UploadBacklog.Place place = backlog.enter(0);
+        ReceivedUpload body = receive(call)) {
+      if (call.prefers(ApiHeaders.RESPOND_ASYNC)) {
+        place.received();
+      }
       call.replyAboutOwnRuns(200, Map.of("runs", take(call, batch, body)));
     } catch (TooLarge e) {
       call.drainUpTo(0);

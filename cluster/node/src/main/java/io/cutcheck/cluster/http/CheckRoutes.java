@@ -63,7 +63,9 @@ public record CheckRoutes(
     Duration wait = call.waitTime();
     CheckByName.Found found = lookup.check(call);
     Report report = await(call, found, wait);
-    send(call.header(LOGS_HEADER, found.run().facts().tar().hash()), report);
+    send(
+        call.header(LOGS_HEADER, found.run().facts().tar().hash()),
+        OlderClients.unreadableToFirstRelease(call, report));
   }
 
   private void ask(HttpCall call) throws IOException, InterruptedException {

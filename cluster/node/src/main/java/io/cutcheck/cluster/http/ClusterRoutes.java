@@ -30,6 +30,7 @@ public record ClusterRoutes(
     IntSupplier copies,
     Supplier<Optional<String>> obstacle,
     Supplier<NodeStatus> status,
+    UploadBacklog uploads,
     PrometheusMeterRegistry metrics) {
   private static final int MOST_BYTES = 1 << 20;
 
@@ -51,6 +52,7 @@ public record ClusterRoutes(
   }
 
   private void position(HttpCall call) throws IOException {
+    uploads.requireRoom(call);
     call.header("Cache-Control", "no-store")
         .reply(200, Map.of("position", Long.toString(catalog.barrier())));
   }

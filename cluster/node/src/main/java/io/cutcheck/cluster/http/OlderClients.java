@@ -3,6 +3,8 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.cutcheck.cluster.common.ApiHeaders;
+import io.cutcheck.query.Json;
+import io.cutcheck.query.Report;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +40,8 @@ public final class OlderClients implements Routes.Filter {
   private static final List<String> ORDER_OF_PYTHON =
       List.of("cutcheck-sent-at", "content-type", "content-length");
 
+  private static final Pattern FIRST_POLL = Pattern.compile("wait=(0|30)(&proofs=true)?");
+
   private static final String OPENING = "cutcheck.opening";
 
   /** How far a connection has come in the calls with which 1.0's {@code submit} began. */
@@ -65,6 +69,31 @@ public final class OlderClients implements Routes.Filter {
       }
     }
     next.handle(call);
+  }
+
+  /**
+   * With {@code --parallel} or several servers, 1.0's uploads are those of any Java program. But it
+   * then reads each report, and fails on a statistic that is written with a fraction. That is still
+   * an integer to a schema, and reports may always have had more statistics.
+   */
+  static Json unreadableToFirstRelease(HttpCall call, Report report) {
+    if (call.requestHeader(ApiHeaders.API).isPresent()
+        || !isJava(call)
+        || !FIRST_POLL.matcher(call.rawQuery()).matches()) {
+      return report;
+    }
+
+    return json -> {
+      json.writeStartObject();
+      report.writeKeys(json);
+      json.writeObjectFieldStart("stats");
+      for (var stat : report.stats().entrySet()) {
+        json.writeNumberField(stat.getKey(), stat.getValue());
+      }
+      json.writeNumberField("api", (double) ApiHeaders.API_VERSION);
+      json.writeEndObject();
+      json.writeEndObject();
+    };
   }
 
   /**

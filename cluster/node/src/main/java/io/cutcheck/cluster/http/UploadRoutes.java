@@ -41,6 +41,7 @@ public final class UploadRoutes {
   private final UploadIntake intake;
 
   private final StageTimes stages;
+  private final UploadBacklog backlog;
   private final long mostTarBytes;
   private final Semaphore uploads = new Semaphore(MOST_UPLOADS);
 
@@ -53,7 +54,9 @@ public final class UploadRoutes {
       SourceBuckets sources,
       UploadIntake intake,
       StageTimes stages,
+      UploadBacklog backlog,
       long mostTarBytes) {
+    this.backlog = backlog;
 
     this.lookup = lookup;
     this.store = store;
@@ -135,9 +138,18 @@ public final class UploadRoutes {
     if (call.length() > mostTarBytes) {
       throw rejectedUnread(call, run, batch, tooLarge(call.length()));
     }
+    if (UploadBacklog.isLarge(call.length())) {
+      store.requireShortLine();
+    }
     takePlace();
     UploadCall.Stored stored;
-    try (ReceivedUpload received = receive(call)) {
+    try (UploadBacklog.Place place = backlog.enter(call.length());
+        ReceivedUpload received = receive(call)) {
+      if (upload.early()) {
+        place.received();
+      } else {
+        place.leave(); // Its wait for a validation would hide the pace.
+      }
       stages.end(Stage.RECEIVING, arrivedAt);
       ArrivedUpload arrived =
           upload.arrived(asSent(call, run), targets.places().getFirst(), received);

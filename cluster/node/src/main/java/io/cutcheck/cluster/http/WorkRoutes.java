@@ -15,6 +15,7 @@ public record WorkRoutes(
     RunStore store,
     SourceBuckets sources,
     NodeServices services,
+    UploadBacklog backlog,
     CheckingSettings settings,
     URI self) {
   /** For the suites' texts, however little the ad-hoc queries are given. */
@@ -28,9 +29,15 @@ public record WorkRoutes(
     new SourceRoutes(sources).addTo(routes);
     new RunRoutes(catalog, lookup, store, jobs.queue()).addTo(routes);
     new UploadRoutes(
-            lookup, store, sources, services.uploads(), jobs.stages(), settings.limits().logBytes())
+            lookup,
+            store,
+            sources,
+            services.uploads(),
+            jobs.stages(),
+            backlog,
+            settings.limits().logBytes())
         .addTo(routes);
-    new BulkUploadRoutes(lookup, store.scratch(), services.uploads(), settings.limits())
+    new BulkUploadRoutes(lookup, store.scratch(), services.uploads(), backlog, settings.limits())
         .addTo(routes);
     new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);

@@ -18,10 +18,12 @@ import io.cutcheck.cluster.common.CrashPoint;
 import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.store.FileName;
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.cleanup.Repacker;
 import io.cutcheck.cluster.store.scratch.HashedFile;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,6 +36,12 @@ public record UploadRecorder(
     Catalog catalog, RunStore store, NodeLimits limits, BackgroundTasks tasks) {
   /** Clean-up overtakes a writer only if that has stood still. */
   private static final int ATTEMPTS = 3;
+
+  /** A command that fails sooner was not merely late. */
+  private static final Duration LATE = Duration.ofSeconds(4);
+
+  /** The answer still comes before a client gives up. */
+  private static final Duration LAST_ATTEMPT = Duration.ofSeconds(20);
 
   /**
    * What the catalog is told of an upload.
@@ -103,7 +111,7 @@ public record UploadRecorder(
     }
     List<UploadOutcome> outcomes;
     try {
-      outcomes = catalog.execute(new UploadGroup(all));
+      outcomes = execute(new UploadGroup(all), stored.stream().anyMatch(UploadRecorder::isDear));
     } catch (Unavailable e) {
       stored.forEach(upload -> store.discard(upload.file()));
       throw e;
@@ -115,6 +123,31 @@ public record UploadRecorder(
       CrashPoint.UPLOAD_RECORDED.reach();
     }
     return outcomes;
+  }
+
+  /** To give up would cost the bytes again, and so make the catalog's machines later still. */
+  private List<UploadOutcome> execute(UploadGroup command, boolean persists) throws Unavailable {
+    long start = tasks.clock().nanoTime();
+    while (true) {
+      long attempt = tasks.clock().nanoTime();
+      try {
+        return catalog.execute(command);
+      } catch (Unavailable e) {
+        boolean wasLate =
+            tasks.clock().hasElapsed(LATE, attempt) && !(e.getCause() instanceof Refusal);
+        if (!persists
+            || !wasLate
+            || tasks.clock().hasElapsed(LAST_ATTEMPT, start)
+            || WaitingClient.hasGone()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static boolean isDear(Upload upload) {
+    return upload.runs().stream()
+        .anyMatch(run -> run.logs().blob().bytes() > Pack.MOST_BYTES_A_PART);
   }
 
   private RunUpload run(Entry entry, FileSlice logs) {

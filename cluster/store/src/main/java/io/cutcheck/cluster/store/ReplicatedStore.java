@@ -162,6 +162,11 @@ final class ReplicatedStore implements RunStore {
   }
 
   @Override
+  public void requireShortLine() throws IOException {
+    writer.requireShortLine();
+  }
+
+  @Override
   public void requireReplicas() throws IOException {
     if (peers.all().size() < terms.majority()) {
       throw new Unavailable(

@@ -59,6 +59,9 @@ public interface RunStore {
   /** Fails if too few nodes are there to store a run, so that none need be read in vain. */
   default void requireReplicas() throws IOException {}
 
+  /** Fails if a large upload would hardly get its turn, so that its bytes need not be taken. */
+  default void requireShortLine() throws IOException {}
+
   /** A scratch file, and the run or pack in whose folder it is to lie. */
   record NewFile(String folder, HashedFile content) {}
 

@@ -44,7 +44,7 @@ public record HoldDispatcher(
     if (!disk.mark().isMade()) {
       views.current(null); // The folder may still be another cluster's.
     }
-    if (request.mode() == Mode.WRITE) {
+    if (request.mode() == Mode.WRITE || request.mode() == Mode.WRITE_UNLESS_BEHIND) {
       return fetcher.hold(request);
     }
     return guard.call(request.mode() != Mode.LOOK, () -> fetcher.hold(request));

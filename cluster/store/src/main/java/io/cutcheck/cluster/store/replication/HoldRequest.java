@@ -40,7 +40,11 @@ public record HoldRequest(
     PACED_REPAIR,
     REPAIR,
     /** A writer does not wait for any one node, and may have no other, so it tries in any case. */
-    WRITE
+    WRITE,
+    /**
+     * As a write, but the writer has other nodes, so one that is behind answers that it has none.
+     */
+    WRITE_UNLESS_BEHIND
   }
 
   /** A file that comes with the request, which saves fetching it. */
@@ -102,6 +106,12 @@ public record HoldRequest(
     return enclosed.isEmpty()
         ? wanted().stream().map(Wanted::file).toList()
         : enclosed.stream().map(Enclosed::file).toList();
+  }
+
+  /** The same write, which a node that is behind may decline. */
+  HoldRequest declinable() {
+    return new HoldRequest(
+        file, blob, stamp, sources, Mode.WRITE_UNLESS_BEHIND, replyTo, enclosed, alike, owed);
   }
 
   /** It has no stamp, since no command names a copy by it. */

@@ -54,6 +54,7 @@ public final class ReplicaFetcher {
   private final RepairThrottle throttle;
   private final Clock clock;
   private final Map<Fetch, CountDownLatch> fetching = new ConcurrentHashMap<>();
+  private final NewCopyLimit newCopies = new NewCopyLimit();
   private volatile boolean stopping;
 
   public ReplicaFetcher(
@@ -73,8 +74,25 @@ public final class ReplicaFetcher {
     stopping = true;
   }
 
-  /** Unless it is only a look, returns once the file is synced on this node's disk. */
-  Held hold(HoldRequest request) throws IOException, InterruptedException {
+  /**
+   * Unless it is only a look, or is declined, returns once the file is synced on this node's disk.
+   */
+  public Held hold(HoldRequest request) throws IOException, InterruptedException {
+    if (request.mode() != Mode.WRITE_UNLESS_BEHIND) {
+      return holdAnyway(request);
+    }
+    if (!newCopies.tryEnter()) {
+      return new Held(Copy.ABSENT, null);
+    }
+    long start = clock.nanoTime();
+    try {
+      return holdAnyway(request);
+    } finally {
+      newCopies.leave(request.blob().bytes(), clock.since(start));
+    }
+  }
+
+  private Held holdAnyway(HoldRequest request) throws IOException, InterruptedException {
     List<FileStamps.Use> uses =
         request.wanted().stream().map(it -> disk.stamps().use(it.file(), request.stamp())).toList();
     try {

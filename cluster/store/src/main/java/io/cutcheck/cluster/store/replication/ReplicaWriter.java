@@ -61,6 +61,7 @@ public final class ReplicaWriter {
   private final Semaphore turns = new Semaphore(LARGE_UPLOADS_AT_ONCE, true);
 
   private final AtomicInteger largeUploads = new AtomicInteger();
+  private volatile Duration lastWait = Duration.ZERO;
   private volatile boolean stopping;
 
   public ReplicaWriter(
@@ -90,19 +91,32 @@ public final class ReplicaWriter {
     if (small || purpose != Purpose.UPLOAD) {
       return place(traces, purpose, small);
     }
+    long start = tasks.clock().nanoTime();
     largeUploads.incrementAndGet();
     boolean hasTurn = false;
     try {
       hasTurn = tasks.clock().<Boolean>await(LONGEST_WAIT, turns::tryAcquire);
+      lastWait = tasks.clock().since(start);
       if (!hasTurn) {
-        throw new Unavailable(
-            "this node gets uploads faster than it can store them; send some to others");
+        throw behind();
       }
       return place(traces, purpose, false);
     } finally {
       largeUploads.decrementAndGet();
       turns.release(hasTurn ? 1 : 0);
     }
+  }
+
+  public void requireShortLine() throws Unavailable {
+    if (largeUploads.get() > LARGE_UPLOADS_AT_ONCE
+        && lastWait.compareTo(LONGEST_WAIT.dividedBy(2)) > 0) {
+      throw behind();
+    }
+  }
+
+  private static Unavailable behind() {
+    return new Unavailable(
+        "this node gets uploads faster than it can store them; send some to others");
   }
 
   /** This node comes first. If it takes no runs now, it only has the others fetch the files. */

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -41,10 +42,15 @@ public record Replicator(
 
   private static final int CROWDED_PATIENCE = 8;
 
-  private record Answer(Member node, Held held, Throwable failure) {}
+  private record Answer(Member node, Held held, Throwable failure) {
+    boolean declines() {
+      return failure == null && held.copy() != HoldRequest.Copy.HERE;
+    }
+  }
 
   /**
-   * Asks the first nodes, and one more for each that fails or dawdles.
+   * Asks the first nodes, and one more for each that fails, dawdles or is behind. One that is
+   * behind is asked again last, and must then take the file.
    *
    * @param areApart whether a majority on those nodes counts
    * @param ownCopy ends once this node has written the file and read it back; null if it is to be
@@ -70,8 +76,16 @@ public record Replicator(
     var confirmed = new ArrayList<Member>();
     var pending = new ArrayList<Member>();
     var failures = new ArrayList<String>();
+    var declined = new ArrayList<Member>();
+    var isOver = new AtomicBoolean();
+    Runnable repairIfDeclined =
+        () -> {
+          if (isOver.get() && answers.stream().anyMatch(Answer::declines)) {
+            request.files().forEach(repairs::lackingOnceNamed);
+          }
+        };
     boolean slow = false;
-    Duration patience = HEDGE_AFTER.plusMillis(request.blob().bytes() / SLOW_BYTES_A_MILLISECOND);
+Duration patience = patienceFor(request.blob().bytes());
     while (true) {
       var asked = new ArrayList<>(confirmed);
       asked.addAll(pending);
@@ -88,13 +102,27 @@ public record Replicator(
         asked.add(node);
         touched.add(node.id());
         Future<?> begun = peers.isSelf(node.id()) ? ownCopy : null;
+        boolean mayDecline =
+            request.enclosed().isEmpty()
+                && nodes.size() > wanted
+                && !peers.isSelf(node.id())
+                && !declined.contains(node)
+                && !declined.containsAll(spares);
+        HoldRequest asking = mayDecline ? request.declinable() : request;
         if (begun != null && begun.isDone()) {
           answers.add(answer(node, request, begun));
         } else {
-          tasks.once("a copy", () -> answers.add(answer(node, request, begun)));
+          tasks.once(
+              "a copy",
+              () -> {
+                answers.add(answer(node, asking, begun));
+                repairIfDeclined.run();
+              });
         }
       }
       if (suffice.test(confirmed)) {
+        isOver.set(true);
+        repairIfDeclined.run();
         return replicas(request, confirmed, pending, wanted);
       }
       if (!suffice.test(asked)) {
@@ -116,7 +144,11 @@ public record Replicator(
       slow = answer == null;
       if (answer != null) {
         pending.remove(answer.node());
-        if (answer.failure() == null) {
+        if (answer.declines()) {
+          touched.remove(answer.node().id());
+          declined.add(answer.node());
+          spares.add(answer.node());
+        } else if (answer.failure() == null) {
           ProtocolLog.receiveConfirmation(answer.held().messageId());
           confirmed.add(answer.node());
         } else {
@@ -124,6 +156,10 @@ public record Replicator(
         }
       }
     }
+  }
+
+  static Duration patienceFor(long bytes) {
+    return HEDGE_AFTER.plusMillis(bytes / SLOW_BYTES_A_MILLISECOND);
   }
 
   /** Those that have not just failed a call, unless all have. */
