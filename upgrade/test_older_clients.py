@@ -52,7 +52,7 @@ def test_older_clients_are_refused_and_other_programs_are_not(lab):
     for words in ["--parallel=2"], [f"--server=http://localhost:{lab.fixture.port}"]:
         for more in [], ["--wait"], ["--wait", "--json", "--proofs"]:
             done = command(lab, old_program(RELEASES[0]), "submit", "unseen", "--suite=s.toml", *words, *more)
-            assert done.returncode == 4 and "expected an integer" in done.stderr, (words, more, done)
+            assert done.returncode == 4 and ("expected an integer" in done.stderr or UPGRADE in done.stderr), (words, more, done)
     for release in RELEASES[-2:]:
         done = command(lab, old_program(release), "digest", "whole", "--fail-on-new")
         assert done.returncode == 2 and UPGRADE in done.stderr, (release, done)

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -85,7 +85,7 @@ public record Replicator(
           }
         };
     boolean slow = false;
-Duration patience = patienceFor(request.blob().bytes());
+    Duration patience = patienceFor(request.blob().bytes());
     while (true) {
       var asked = new ArrayList<>(confirmed);
       asked.addAll(pending);
