@@ -41,12 +41,11 @@ import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Decides queries that fit one run: by the planner's rules where they suffice, and otherwise by a
@@ -341,7 +340,8 @@ public final class Detector {
   }
 
   /**
-   * The tree of the rules that were applied, with their costs. The rules are run; a search is not.
+   * The tree of the rules that were applied, with their costs. The rules are run; the windows and
+   * the search are not.
    */
   public List<String> explain(Query asked, SafePoint safePoint) {
     if (asked.modality() == Modality.FINALLY) {
@@ -367,24 +367,23 @@ public final class Detector {
                     + " and may end as incomplete");
       };
     }
-    Budget budget = new Budget(trace, Budget.DEFAULT_STEPS, safePoint);
+    Budget budget = Budget.of(trace, OptionalLong.empty(), safePoint);
     Plan plan = planner.plan(query, budget.planning());
     List<String> lines = new ArrayList<>();
     plan.tree().forEach(node -> lines.addAll(node.lines()));
-    if (plan.conclusion() instanceof Conclusion.TooLarge) {
+    Modality modality = query.modality();
+    long steps =
+        budget.forWindows() / (modality == Modality.DEFINITELY ? EngineLimits.SHARE_FOR_GATES : 1);
+    if (plan.conclusion() instanceof Conclusion.Open open) {
+      lines.addAll(PlanSequel.search(open));
+      if (suitsWindows(plan, budget)) {
+        String when = isWide(open) ? "before that search" : "if that search leaves it open";
+        lines.addAll(PlanSequel.windows(modality, when, steps));
+      }
+    } else if (suitsWindows(plan, budget)) {
+      lines.addAll(PlanSequel.windows(modality, "since it can't be written out whole", steps));
+    } else if (plan.conclusion() instanceof Conclusion.TooLarge) {
       lines.add("can't be decided: " + whyTooLarge(budget));
-    } else if (plan.conclusion()
-        instanceof Conclusion.Open(EventOrder slice, _, String obstacle, _)) {
-      int events = trace.events().first(trace.processNames().size()); // without a skew's ticks
-      long open = IntStream.range(0, events).filter(slice::isOpen).count();
-      lines.add("search: no fast method applies, because " + obstacle);
-      lines.add(
-          String.format(
-              Locale.ROOT,
-              "it covers %s, %,d of %,d events, and may end as incomplete",
-              open < events ? "a slice" : "the whole run",
-              open,
-              events));
     }
     return lines;
   }

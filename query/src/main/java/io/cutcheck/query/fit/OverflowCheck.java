@@ -41,10 +41,6 @@ final class OverflowCheck {
     this.termsLeft = terms;
   }
 
-  static void requireExact(Expr predicate, RunSchema schema, ColumnBounds columns) {
-    requireExact(predicate, false, schema, columns);
-  }
-
   static void requireExact(
       Expr predicate, boolean isAtOneCut, RunSchema schema, ColumnBounds columns) {
     try {
