@@ -25,6 +25,7 @@ public final class Maximiser {
 
   private static final long STEPS_FOR_SHRINKING = 200_000;
   private static final long FIRST_TURN = 200_000;
+  private static final long STEPS_PER_IDLE_ROUND = 200_000;
   private static final int FEW_WEIGHTS = 4;
 
   /** Members that weigh no more on average are as good as a count. */
@@ -90,38 +91,34 @@ public final class Maximiser {
     long[] weights = instance.objective().weights();
     long bound = instance.objective().total();
     List<Inference> first = new ArrayList<>();
-    IntArrayList possible = new IntArrayList();
-    long covered = 0;
     for (int place = 0; place < exclusions.excluded().length; place++) {
-      if ((exclusions.impossible()[place / Long.SIZE] >>> place & 1) != 0) {
+      if (ExclusionGraph.has(exclusions.impossible(), place)) {
         first.add(new Inference.Impossible(place));
-        bound -= weights[place];
-      } else {
-        possible.add(place);
-        covered += weights[place];
       }
+      bound -= weights[place];
     }
-    boolean isUneven =
-        instance.objective().total() / LIGHT > weights.length
-            && new LongOpenHashSet(weights).size() > FEW_WEIGHTS;
-    var cover = new CliqueCover(exclusions, weights);
-    for (CliqueCover.Group group :
-        cover.of(possible.toIntArray(), wanted - (bound - covered), isUneven ? 0 : steps / 4)) {
-      if (group.places.size() > 1) {
-        first.add(new Inference.Clique(group.places.toIntArray(), group.weight));
-        bound -= (group.places.size() - 1) * group.weight;
-      }
-    }
+    var graph = new ExclusionGraph(exclusions, weights);
+    var cover = CliqueCover.of(graph, wanted - bound);
+    long idleMoves = graph.places.length * (1 + steps / STEPS_PER_IDLE_ROUND);
+    cover.tighten(wanted - bound, idleMoves, steps / 2);
+    bound += cover.bound();
+    first.addAll(cover.cliques());
     work.accept(cover.steps());
     first.forEach(proof);
     if (bound < wanted) {
       return new Result(bound, Optional.empty());
     }
-    var maximiser = new Maximiser(instance, steps, proof, work);
+    var maximiser = new Maximiser(instance, steps - cover.steps(), proof, work);
     maximiser.bound = bound;
     maximiser.wanted = wanted;
     first.forEach(maximiser::adopt);
-    maximiser.run(isUneven);
+    var heavy = new HeavySet(graph, cover::priceOf);
+    heavy.improve(cover.bound(), idleMoves, steps / 8);
+    work.accept(heavy.steps());
+    maximiser.tryToMeet(heavy.places());
+    maximiser.run(
+        instance.objective().total() / LIGHT > weights.length
+            && new LongOpenHashSet(weights).size() > FEW_WEIGHTS);
     maximiser.solver.report();
     return new Result(
         Math.max(maximiser.excused, maximiser.state.isRefuted ? INFEASIBLE : maximiser.bound),
@@ -142,6 +139,32 @@ public final class Maximiser {
       clause[places.length] = some ^ 1;
       state.addClause(clause);
       members.add(some, weight);
+    }
+  }
+
+  /** Looks for a solution with as many of these members as propagation allows, and then others. */
+  private void tryToMeet(int[] places) {
+    int[] all = objective.literals();
+    IntArrayList met = new IntArrayList();
+    if (state.isRefuted || !state.propagate()) {
+      state.isRefuted = true;
+      return;
+    }
+    for (int at = 0; at < places.length + all.length && state.steps <= lastStep; at++) {
+      int literal = all[at < places.length ? places[at] : at - places.length];
+      if (state.valueOf(literal) == 0) {
+        state.decide(literal);
+        if (state.propagate()) {
+          met.add(literal);
+        } else {
+          state.backtrack(met.size());
+        }
+      }
+    }
+    state.backtrack(0);
+    if (solver.solve(met.toIntArray(), CONFLICTS_FOR_SHRINKING, lastStep)
+        == Cdcl.Answer.SATISFIED) {
+      keepSolution();
     }
   }
 

@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 record CaseSplitter(Circuit circuit) {
   private static final int FEW_FACTORS = 3;
   private static final int FEW_PRODUCTS = 8;
-  private static final int MOST_CASES = 4096;
+  private static final int MOST_CASES = 16384;
 
   /** If all but this share of the weight is wanted, a few cores are cheaper than the cases. */
   private static final int SPARE_SHARE = 8;

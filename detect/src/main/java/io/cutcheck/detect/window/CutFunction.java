@@ -57,6 +57,9 @@ final class CutFunction {
   private CutFunction restricted;
   private boolean isCounted;
 
+  /** What {@link Dominance} has followed it for. */
+  byte effects;
+
   // The first level that an encoder has asked for. Most parts have only one.
   LevelEncoder encodedIn;
   long level;

@@ -6,6 +6,7 @@ import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.window.WrittenStretches.Stretch;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
+import java.util.Arrays;
 import java.util.Comparator;
 
 /** Finds the best cut of the order's own schedule, by halving that wherever bounds leave hope. */
@@ -13,6 +14,9 @@ final class ScheduleFollower {
   private final EventOrder order;
   private final Meter meter;
   private BestCut best;
+
+  /** The box of the stretch that is followed. */
+  private CutBox around;
 
   private ScheduleFollower(EventOrder order, BestCut best, Meter meter) {
     this.order = order;
@@ -30,6 +34,7 @@ final class ScheduleFollower {
       if (stretch.bound() <= follower.best.value()) {
         break;
       }
+      follower.around = stretch.around();
       int first = windows.rankAt(stretch.ticks().first());
       int last = windows.rankAt(stretch.ticks().last() + 1) - 1;
       try {
@@ -50,7 +55,7 @@ final class ScheduleFollower {
     if (function.greatest <= best.value()) {
       return;
     } else if (function.isConstant()) {
-      best = new BestCut(order.cutAt(firstRank), function.least);
+      best = new BestCut(cutAt(firstRank), function.least);
       return;
     }
     int middle = (firstRank + lastRank) >>> 1;
@@ -67,6 +72,13 @@ final class ScheduleFollower {
 
   private CutBox between(int firstRank, int lastRank) {
     meter.charge(16L * order.events().processCount());
-    return new CutBox(order.events(), order.cutAt(firstRank), order.cutAt(lastRank));
+    return new CutBox(order.events(), cutAt(firstRank), cutAt(lastRank));
+  }
+
+  /** The schedule's cut, or else the nearest in the box, which is no worse. */
+  private int[] cutAt(int rank) {
+    int[] cut = order.cutAt(rank);
+    Arrays.setAll(cut, it -> Math.clamp(cut[it], around.low()[it], around.high()[it]));
+    return cut;
   }
 }

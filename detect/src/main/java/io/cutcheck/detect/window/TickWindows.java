@@ -18,23 +18,18 @@ record TickWindows(EventOrder order, WindowSizes sizes) {
     return new TickRange(0, order.timeline().lastTick());
   }
 
-  /** About how many events are in some of its cuts and not in all. */
-  int events(TickRange ticks) {
-    return order.timeline().eventsOpenDuring(ticks.first(), ticks.last());
+  /** How many events the order's own schedule does during these ticks. */
+  int passed(TickRange ticks) {
+    return rankAt(ticks.last() + 1) - rankAt(ticks.first());
   }
 
-  boolean isSmall(TickRange ticks) {
-    return isWithin(SMALL_GROWTH, ticks);
-  }
-
-  boolean isStretch(TickRange ticks) {
-    return isWithin(STRETCH_GROWTH, ticks);
-  }
-
-  boolean isWithin(int growth, TickRange ticks) {
-    int ofOneTick = events(new TickRange(ticks.middle(), ticks.middle()));
-    return !ticks.isDivisible()
-        || 100L * events(ticks) <= (long) growth * Math.max(sizes.fewEvents(), ofOneTick);
+  /** How many percent of the events of its middle tick the box of these ticks has. */
+  long growth(TickRange ticks, CutBox box, Meter meter) {
+    if (!ticks.isDivisible()) {
+      return 0;
+    }
+    int ofOneTick = boxOf(new TickRange(ticks.middle(), ticks.middle()), box, meter).openEvents();
+    return 100L * box.openEvents() / Math.max(sizes.fewEvents(), ofOneTick);
   }
 
   CutBox boxOf(TickRange ticks, Meter meter) {

@@ -41,9 +41,9 @@ final class TurnRunner {
   WindowTurn.Outcome run() {
     Window window = turn.window();
     try {
-      if (windows.isStretch(window.ticks())) {
-        CutBox box = written.boxOf(window.ticks(), meter);
-        visit(window, box, written.within(window.ticks().first(), box, meter));
+      CutBox box = written.boxOf(window.ticks(), meter);
+      if (windows.growth(window.ticks(), box, meter) <= TickWindows.STRETCH_GROWTH) {
+        visit(window, new BoxFunction(box, written.within(window.ticks().first(), box, meter)));
       } else {
         parts.addAll(window.halves());
       }
@@ -58,7 +58,11 @@ final class TurnRunner {
     return better.map(BestCut::value).orElse(turn.best());
   }
 
-  private void visit(Window given, CutBox box, CutFunction function) {
+  private void visit(Window given, BoxFunction whole) {
+    BoxFunction part =
+        whole.function().greatest > best() ? whole.trimmed(windows.order(), meter) : whole;
+    CutBox box = part.box();
+    CutFunction function = part.function();
     Window window = given.boundedBy(function.greatest);
     if (meter.used() / TURN_EFFORTS / WindowEncoding.STEPS_PER_SOLVER_STEP > window.effort()
         && !parts.isEmpty()) {
@@ -68,9 +72,10 @@ final class TurnRunner {
     if (function.isConstant() && function.least > best()) {
       better = Optional.of(new BestCut(box.low(), function.least));
     }
-    boolean isSmall = windows.isSmall(window.ticks());
+    long growth = windows.growth(window.ticks(), box, meter);
+    boolean isSmall = growth <= TickWindows.SMALL_GROWTH;
     long before = best();
-    if (window.bound() > best() && (isSmall || windows.isWithin(turn.growth(), window.ticks()))) {
+    if (window.bound() > best() && (isSmall || growth <= turn.growth())) {
       try {
         window = window.boundedBy(solve(box, function, isSmall));
       } catch (Circuit.TooLarge | ArithmeticException _) {
@@ -87,8 +92,7 @@ final class TurnRunner {
       leaveOpen(window, best() > before);
     } else {
       for (Window half : window.halves()) {
-        CutBox inner = windows.boxOf(half.ticks(), box, meter);
-        visit(half, inner, function.within(inner, meter));
+        visit(half, part.within(windows.boxOf(half.ticks(), box, meter), meter));
       }
     }
   }

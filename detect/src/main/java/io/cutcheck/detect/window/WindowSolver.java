@@ -53,7 +53,10 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     var windows = new TickWindows(order, sizes);
     var written =
         new WrittenStretches(
-            windows, (box, meter) -> writtenOut(expr, isPeak, box, meter).times(sign), preparing);
+            windows,
+            (box, meter) -> writtenOut(expr, isPeak, box, meter).times(sign),
+            true,
+            preparing);
     // The solver's cuts soon pass the schedule's, which then can only matter for a tolerance.
     if (!tolerance.isNone()) {
       best = ScheduleFollower.improve(best, windows, written, following);
@@ -87,7 +90,7 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     var windows = new TickWindows(order, sizes);
     var written =
         new WrittenStretches(
-            windows, (box, meter) -> writtenOut(negation, false, box, meter), preparing);
+            windows, (box, meter) -> writtenOut(negation, false, box, meter), false, preparing);
     return new GateSolver(windows, written, solving).prove();
   }
 

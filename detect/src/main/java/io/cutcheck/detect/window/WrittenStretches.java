@@ -25,21 +25,34 @@ final class WrittenStretches {
   /** After a piece that was too large, the next has at most this share of its events. */
   private static final int SHARE_AFTER_FAILURE = 8;
 
+  // Events that nobody hears of make a tick's box large, so a piece is also judged by its length.
+  private static final int LEAST_STRETCHES = 16;
+  private static final int LEAST_SMALL_PIECES = 256;
+
   /** The function is null unless it is kept. */
   record Stretch(TickRange ticks, CutBox around, long bound, CutFunction function) {}
 
   private final TickWindows windows;
   private final BiFunction<CutBox, Meter, CutFunction> writer;
+  private final boolean trims;
   private final NavigableMap<Integer, Stretch> byFirstTick = new TreeMap<>();
   private double stepsPerEvent = Double.POSITIVE_INFINITY;
   private int mostEvents;
   private int widestPiece;
   private long partsLeft;
 
+  /**
+   * @param trims whether only the greatest value of all matters, so that a stretch's box may leave
+   *     out cuts that are no better than others
+   */
   WrittenStretches(
-      TickWindows windows, BiFunction<CutBox, Meter, CutFunction> writer, Meter meter) {
+      TickWindows windows,
+      BiFunction<CutBox, Meter, CutFunction> writer,
+      boolean trims,
+      Meter meter) {
     this.windows = windows;
     this.writer = writer;
+    this.trims = trims;
     mostEvents = windows.sizes().mostWritten();
     partsLeft = (long) (windows.sizes().keptPartsPerEvent() * windows.order().events().count());
     priceOneStretch(meter);
@@ -81,9 +94,18 @@ final class WrittenStretches {
     return function;
   }
 
+  private boolean isShort(TickRange ticks, int growth, int leastPieces) {
+    Meter free = Meter.unlimited();
+    return !ticks.isDivisible()
+        || windows.passed(ticks) <= windows.order().openCount() / leastPieces
+            && windows.growth(ticks, windows.boxOf(ticks, free), free) <= growth;
+  }
+
   private void priceOneStretch(Meter meter) {
     TickRange sample = windows.whole();
-    for (boolean isLate = true; !windows.isStretch(sample); isLate = !isLate) {
+    for (boolean isLate = true;
+        !isShort(sample, TickWindows.STRETCH_GROWTH, LEAST_STRETCHES);
+        isLate = !isLate) {
       sample = isLate ? sample.late() : sample.early();
     }
     if (sample.equals(windows.whole())) {
@@ -92,24 +114,23 @@ final class WrittenStretches {
     Meter own = meter.share(meter.remaining() / SHARE_AFTER_FAILURE);
     try {
       writer.apply(windows.boxOf(sample, own), own);
-      int passed = windows.rankAt(sample.last() + 1) - windows.rankAt(sample.first());
-      stepsPerEvent = (double) own.used() / Math.max(1, passed);
+      stepsPerEvent = (double) own.used() / Math.max(1, windows.passed(sample));
     } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
-      mostEvents = Math.min(mostEvents, windows.events(sample) / 2);
+      mostEvents = Math.min(mostEvents, windows.passed(sample) / 2);
     }
   }
 
   private void write(TickRange ticks, Meter meter) {
-    int events = windows.events(ticks);
-    boolean isLeast = windows.isSmall(ticks);
+    int events = windows.passed(ticks);
+    boolean isLeast = isShort(ticks, TickWindows.SMALL_GROWTH, LEAST_SMALL_PIECES);
     if (isLeast || events <= mostEvents) {
-      boolean isStretch = windows.isStretch(ticks);
+      boolean isStretch = isShort(ticks, TickWindows.STRETCH_GROWTH, LEAST_STRETCHES);
       Meter own = meter.share(isStretch ? Long.MAX_VALUE : (long) (stepsPerEvent * events));
       try {
         CutBox box = windows.boxOf(ticks, own);
         CutFunction function = writer.apply(box, own);
         widestPiece = Math.max(widestPiece, box.openEvents());
-        divide(ticks, box, function, meter);
+        divide(ticks, new BoxFunction(box, function), true, meter);
         return;
       } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
         mostEvents = Math.min(mostEvents, events / (isStretch ? 2 : SHARE_AFTER_FAILURE));
@@ -125,25 +146,28 @@ final class WrittenStretches {
     }
   }
 
-  private void divide(TickRange ticks, CutBox around, CutFunction wider, Meter meter) {
-    CutFunction function;
-    CutBox box;
+  private void divide(TickRange ticks, BoxFunction wider, boolean isNew, Meter meter) {
+    BoxFunction part;
+    boolean isStretch;
     try {
-      box = windows.boxOf(ticks, around, meter);
-      function = wider.within(box, meter);
+      part = wider.within(windows.boxOf(ticks, wider.box(), meter), meter);
+      part = trims && isNew ? part.trimmed(windows.order(), meter) : part;
+      isStretch = windows.growth(ticks, part.box(), meter) <= TickWindows.STRETCH_GROWTH;
     } catch (OutOfSteps | ArithmeticException _) {
-      byFirstTick.put(ticks.first(), new Stretch(ticks, around, wider.greatest, null));
+      byFirstTick.put(
+          ticks.first(), new Stretch(ticks, wider.box(), wider.function().greatest, null));
       return;
     }
-    if (windows.isStretch(ticks) || function.isConstant()) {
+    CutFunction function = part.function();
+    if (isStretch || function.isConstant()) {
       long parts = function.countParts();
       boolean fits = parts <= partsLeft;
       partsLeft -= fits ? parts : 0;
       byFirstTick.put(
-          ticks.first(), new Stretch(ticks, box, function.greatest, fits ? function : null));
+          ticks.first(), new Stretch(ticks, part.box(), function.greatest, fits ? function : null));
     } else {
-      divide(ticks.early(), box, function, meter);
-      divide(ticks.late(), box, function, meter);
+      divide(ticks.early(), part, false, meter);
+      divide(ticks.late(), part, false, meter);
     }
   }
 }

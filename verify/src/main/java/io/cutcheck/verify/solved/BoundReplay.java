@@ -53,9 +53,13 @@ final class BoundReplay implements Consumer<Inference> {
   private long demanded = Long.MIN_VALUE;
 
   BoundReplay(Instance instance, Meter meter) {
+    this(instance, PairProbes.of(instance, meter), meter);
+  }
+
+  private BoundReplay(Instance instance, Exclusions exclusions, Meter meter) {
     this.instance = instance;
     this.meter = meter;
-    exclusions = PairProbes.of(instance, meter);
+    this.exclusions = exclusions;
     variables = instance.variables();
     Instance.Weighted objective = instance.objective();
     members = new Int2LongOpenHashMap(2 * objective.literals().length);
@@ -63,6 +67,11 @@ final class BoundReplay implements Consumer<Inference> {
       members.put(objective.literals()[at], objective.weights()[at]);
       bound = Math.addExact(bound, objective.weights()[at]);
     }
+  }
+
+  /** For another proof, from the start. */
+  BoundReplay afresh() {
+    return new BoundReplay(instance, exclusions, meter);
   }
 
   /** A copy, for the solver. */

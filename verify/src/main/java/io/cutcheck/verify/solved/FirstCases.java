@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 final class FirstCases {
   private static final int FEW_CONJUNCTS = 3;
   private static final int FEW_COMBINATIONS = 8;
-  private static final int MOST_MEMBERS = 4096;
+  private static final int MOST_MEMBERS = 16384;
   private static final int SPARE_PART = 8;
 
   private final Gates gates;

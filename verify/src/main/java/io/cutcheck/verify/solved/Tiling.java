@@ -23,6 +23,9 @@ public final class Tiling {
   /** After a tile that was too large to write out, the next has at most this share of it. */
   private static final int SHARE_AFTER_FAILURE = 8;
 
+  /** A narrower tile takes another's place if it saves one in so many events. */
+  private static final int WORTH_RESTRICTING = 8;
+
   /**
    * The splits from {@code from} up to {@code to} are still to be made in it. Its condition is null
    * until it has been written out.
@@ -73,13 +76,18 @@ public final class Tiling {
       split(given);
       return Optional.empty();
     }
-    var settled = new SettledEvents.Between(cuts.run(), cuts.lower(), cuts.upper());
-    GroundTerm condition = Restriction.of(wider, cuts.run(), settled, null, meter);
+    GroundTerm condition = restricted(wider, cuts);
+    for (boolean narrows = given.condition == null || given.from == given.to; narrows; ) {
+      CutInterval fewer = PureEvents.narrow(condition, cuts, meter);
+      narrows = fewer.width() < cuts.width() - cuts.width() / WORTH_RESTRICTING;
+      cuts = narrows ? fewer : cuts;
+      condition = narrows ? restricted(condition, cuts) : condition;
+    }
     if (condition instanceof GroundTerm.Constant(long value)) {
       return value == 0 ? Optional.empty() : Optional.of(cuts.lower());
     }
     var tile = new Tile(condition, cuts, given.from, given.to);
-    if (tile.from == tile.to && cuts.width() <= step.widest()) {
+    if (tile.from == tile.to && cuts.width() / 2 <= step.widest()) {
       try {
         return WindowCheck.trueCut(condition, cuts, meter);
       } catch (Gates.Overfull _) {
@@ -88,6 +96,11 @@ public final class Tiling {
     }
     split(tile);
     return Optional.empty();
+  }
+
+  private GroundTerm restricted(GroundTerm condition, CutInterval cuts) {
+    var settled = new SettledEvents.Between(cuts.run(), cuts.lower(), cuts.upper());
+    return Restriction.of(condition, cuts.run(), settled, null, meter);
   }
 
   /** Null if the tile is too wide for that. */

@@ -15,6 +15,9 @@ import java.util.Optional;
 final class WindowCheck {
   private static final int STEPS_PER_SOLVER_STEP = 12;
 
+  /** The solver divides its effort between its methods, so it starts afresh with ever more. */
+  private static final long FIRST_EFFORT = 800_000;
+
   private WindowCheck() {}
 
   /**
@@ -46,25 +49,28 @@ final class WindowCheck {
     Instance instance = gates.instance(objective.literals());
     long wanted = Math.subtractExact(level, objective.constant());
     var replay = new BoundReplay(instance, meter);
-    Maximiser.Result result =
-        Maximiser.solve(
-            instance,
-            replay.exclusions(),
-            wanted,
-            Long.MAX_VALUE,
-            replay,
-            steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
-    if (replay.excludes(wanted)) {
-      return Optional.empty();
+    for (long effort = FIRST_EFFORT; effort < Long.MAX_VALUE / 8; effort *= 4) {
+      Maximiser.Result result =
+          Maximiser.solve(
+              instance,
+              replay.exclusions(),
+              wanted,
+              effort,
+              replay,
+              steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
+      if (replay.excludes(wanted)) {
+        return Optional.empty();
+      } else if (result.best().isPresent()) {
+        return Optional.of(
+            window
+                .with(meter, events.in(result.best().get()))
+                .map(CutInterval::lower)
+                .filter(cut -> Restriction.of(condition, window.run(), cut, cut, meter).min() > 0)
+                .orElseThrow(() -> new CheckerLimitReached("the solver's cut is not true")));
+      }
+      replay = replay.afresh();
     }
-    return Optional.of(
-        result
-            .best()
-            .flatMap(it -> window.with(meter, events.in(it)))
-            .map(CutInterval::lower)
-            .filter(cut -> Restriction.of(condition, window.run(), cut, cut, meter).min() > 0)
-            .orElseThrow(
-                () -> new CheckerLimitReached("the solver gave neither a proof nor a cut")));
+    throw new CheckerLimitReached("the solver gave neither a proof nor a cut");
   }
 
   private static int addends(GroundTerm conjunct) {
