@@ -30,6 +30,7 @@ class WindowBugsTest {
   private static final List<String> CLASSES =
       List.of(
           "Tiling",
+          "PureEvents",
           "WindowCheck",
           "WindowEvents",
           "TermEncoding",

@@ -26,6 +26,7 @@ public final class Maximiser {
   private static final long STEPS_FOR_SHRINKING = 200_000;
   private static final long FIRST_TURN = 200_000;
   private static final long STEPS_PER_IDLE_ROUND = 200_000;
+  private static final long MOST_IDLE_ROUNDS = 100;
   private static final int FEW_WEIGHTS = 4;
 
   /** Members that weigh no more on average are as good as a count. */
@@ -99,7 +100,7 @@ public final class Maximiser {
     }
     var graph = new ExclusionGraph(exclusions, weights);
     var cover = CliqueCover.of(graph, wanted - bound);
-    long idleMoves = graph.places.length * (1 + steps / STEPS_PER_IDLE_ROUND);
+    long idleMoves = graph.places.length * Math.min(MOST_IDLE_ROUNDS, 1 + steps / STEPS_PER_IDLE_ROUND);
     cover.tighten(wanted - bound, idleMoves, steps / 2);
     bound += cover.bound();
     first.addAll(cover.cliques());
