@@ -413,6 +413,13 @@ public final class Checker {
             .complete(Verdict.of(question, outcome, warnings), question, decision, meter, options)
             .withStats(Map.of("steps", budget.used(), "checker_steps", meter.used()));
     budget.chargeCheck(Math.max(0, meter.used() - verifier.freeSteps()), isByWindows);
+    if (isByWindows && Certification.isPartial(verdict)) {
+      String coverage = "the windows are solved, but the budget ran out before they were confirmed";
+      long more = Math.max(Budget.DEFAULT_STEPS, 4 * (budget.used() + meter.used()));
+      return Verdict.of(
+              question, new Outcome.Incomplete(decision.method(), coverage, more), warnings)
+          .withStats(verdict.stats());
+    }
     return options.proofs() && decision instanceof Decision.Held held && !held.tuple().isEmpty()
         ? verdict.withDetail(Verifier.BINDINGS, new Bindings(held.tuple()))
         : verdict;

@@ -156,15 +156,23 @@ final class PeakMeasurement implements PeakSearch.Engine {
   }
 
   /** One end of the peak's interval, and what the checker has made of it. */
-  private record End(long value, Verdict claim) {}
+  private record End(long value, Verdict claim) {
+    boolean isProved() {
+      return claim.status().isDecided() && !Certification.isPartial(claim);
+    }
+  }
 
   Verdict verdict() {
     PeakSearch search = new PeakSearch(this, question.query().modality());
     Optional<Decision.Incomplete> open = climb(search);
     open = open.flatMap(it -> narrow(search, it));
     Optional<End> limit = search.limit().map(this::neverPassed);
-    Optional<End> proved = limit.filter(it -> !Certification.isPartial(it.claim));
-    boolean isMeasured = isNearEnough(search);
+    Optional<End> proved = limit.filter(End::isProved);
+    boolean isMeasured = isNearEnough(search) && limit.orElseThrow().claim.status().isDecided();
+    if (isNearEnough(search)
+        && limit.orElseThrow().claim.outcome() instanceof Outcome.Incomplete it) {
+      open = Optional.of(new Decision.Incomplete(it.method(), it.coverage(), it.suggestedBudget()));
+    }
     // An incomplete peak claims only a bound. So does the witness of a peak that is never passed.
     boolean isBound =
         !isMeasured
@@ -177,7 +185,7 @@ final class PeakMeasurement implements PeakSearch.Engine {
     }
     for (PeakSearch.Limit looser : search.looserLimits()) {
       if (proved.isEmpty()) {
-        proved = Optional.of(neverPassed(looser)).filter(it -> !Certification.isPartial(it.claim));
+        proved = Optional.of(neverPassed(looser)).filter(End::isProved);
       }
     }
     return incomplete(

@@ -100,7 +100,8 @@ public final class Maximiser {
     }
     var graph = new ExclusionGraph(exclusions, weights);
     var cover = CliqueCover.of(graph, wanted - bound);
-    long idleMoves = graph.places.length * Math.min(MOST_IDLE_ROUNDS, 1 + steps / STEPS_PER_IDLE_ROUND);
+    long idleMoves =
+        graph.places.length * Math.min(MOST_IDLE_ROUNDS, 1 + steps / STEPS_PER_IDLE_ROUND);
     cover.tighten(wanted - bound, idleMoves, steps / 2);
     bound += cover.bound();
     first.addAll(cover.cliques());

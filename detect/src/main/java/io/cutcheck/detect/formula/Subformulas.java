@@ -53,10 +53,15 @@ public final class Subformulas {
   /** Whether the events of too many processes can change it for a search to have much hope. */
   public static boolean isWide(Object whole, Trace trace) {
     BitSet processes = new BitSet();
-    for (Object part : within(whole)) {
-      if (processes.cardinality() > EngineLimits.PROCESSES_FOR_SEARCH_FIRST) {
-        break;
-      } else if (part instanceof StepFunction steps) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<Object> path = new ArrayList<>(List.of(whole));
+    while (!path.isEmpty() && processes.cardinality() <= EngineLimits.PROCESSES_FOR_SEARCH_FIRST) {
+      Object part = path.removeLast();
+      if (!seen.add(part)) {
+        continue;
+      }
+      of(part).forEach(path::add);
+      if (part instanceof StepFunction steps) {
         processes.set(steps.process());
       } else if (part instanceof InFlightSum sum) {
         for (int at = 0; at < sum.size(); at++) {

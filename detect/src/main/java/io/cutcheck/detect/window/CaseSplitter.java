@@ -11,9 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * true". A member that is true several times in a window excludes hardly any other, but each of
  * those times excludes all that are over before it begins. So cliques of cases bound far better.
  */
-record CaseSplitter(Circuit circuit) {
+record CaseSplitter(Circuit circuit, EventLiterals events) {
   private static final int FEW_FACTORS = 3;
-  private static final int FEW_PRODUCTS = 8;
+  private static final int FEW_PRODUCTS = 16;
   private static final int MOST_CASES = 16384;
 
   /** If all but this share of the weight is wanted, a few cores are cheaper than the cases. */
@@ -37,14 +37,43 @@ record CaseSplitter(Circuit circuit) {
     cases.add(TRUE, sum.least());
     for (int at = 0; at < alternatives.length; at++) {
       int noneYet = TRUE;
+      boolean overlap = canOverlap(members.literals()[at]);
       for (int next = 0; next < alternatives[at].size(); next++) {
-        if (next > 0) {
+        if (next > 0 && overlap) {
           noneYet = circuit.and(noneYet, alternatives[at].getInt(next - 1) ^ 1);
         }
         cases.add(circuit.and(noneYet, alternatives[at].getInt(next)), members.weights()[at]);
       }
     }
     return cases;
+  }
+
+  /** Whether two of its alternatives may be true at once. */
+  private boolean canOverlap(int literal) {
+    return circuit.gateOf(literal) instanceof Circuit.And(IntList inputs)
+        && ((literal & 1) == 1 || inputs.intStream().anyMatch(this::canOverlap));
+  }
+
+  private IntList conjunctsOf(int literal) {
+    return (literal & 1) == 0 && circuit.gateOf(literal) instanceof Circuit.And(IntList inputs)
+        ? inputs
+        : IntList.of(literal);
+  }
+
+  /** False if their bounds on one process leave it no state. */
+  private boolean canMeet(int[] factors) {
+    IntList all = new IntArrayList();
+    for (int factor : factors) {
+      all.addAll(conjunctsOf(factor));
+    }
+    for (int one = 0; one < all.size() && all.size() <= FEW_PRODUCTS; one++) {
+      for (int other = 0; other < all.size(); other++) {
+        if (events.contradict(all.getInt(one), all.getInt(other))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Their disjunction is the literal. */
@@ -63,14 +92,14 @@ record CaseSplitter(Circuit circuit) {
       case Circuit.And(IntList inputs) when isNegated ->
           inputs.forEach((int it) -> found.addAll(alternativesOf(it ^ 1)));
       case Circuit.And(IntList inputs) when inputs.size() <= FEW_FACTORS ->
-          found.addAll(productsOf(inputs, literal));
+          found.addAll(productsOf(inputs));
       case null, default -> found.add(literal);
     }
     circuit.grow(found.size());
     return found;
   }
 
-  private IntList productsOf(IntList factors, int whole) {
+  private IntList productsOf(IntList factors) {
     IntList[] each = new IntList[factors.size()];
     int count = 1;
     for (int at = 0; at < each.length; at++) {
@@ -80,16 +109,15 @@ record CaseSplitter(Circuit circuit) {
       }
       count *= each[at].size();
     }
-    if (count == 1) {
-      return IntList.of(whole);
-    }
     IntList products = new IntArrayList(count);
     for (int choice = 0; choice < count; choice++) {
       int[] chosen = new int[each.length];
       for (int at = 0, rest = choice; at < each.length; rest /= each[at++].size()) {
         chosen[at] = each[at].getInt(rest % each[at].size());
       }
-      products.add(circuit.and(chosen));
+      if (canMeet(chosen)) {
+        products.add(circuit.and(chosen));
+      }
     }
     return products;
   }

@@ -4,6 +4,8 @@ import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.trace.Events;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 
@@ -16,6 +18,7 @@ final class EventLiterals {
   private final CutBox box;
   private final Circuit circuit;
   private final int[] firstSlot;
+  private final Int2IntMap slotByLiteral = new Int2IntOpenHashMap();
 
   // By slot. An event without a literal has 0.
   private final int[] eventAt;
@@ -48,8 +51,16 @@ final class EventLiterals {
   private int ofSlot(int slot) {
     if (literalAt[slot] == 0) {
       literalAt[slot] = circuit.newLiteral();
+      slotByLiteral.put(literalAt[slot], slot);
     }
     return literalAt[slot];
+  }
+
+  /** Whether one literal has an event, and the other lacks it or an earlier one of its process. */
+  boolean contradict(int has, int lacks) {
+    int later = slotByLiteral.getOrDefault(has, -1);
+    int earlier = later < 0 ? -1 : slotByLiteral.getOrDefault(lacks ^ 1, -1);
+    return earlier >= 0 && earlier <= later && processAt[earlier] == processAt[later];
   }
 
   int reaching(int process, int state) {

@@ -43,7 +43,8 @@ final class TurnRunner {
     try {
       CutBox box = written.boxOf(window.ticks(), meter);
       if (windows.growth(window.ticks(), box, meter) <= TickWindows.STRETCH_GROWTH) {
-        visit(window, new BoxFunction(box, written.within(window.ticks().first(), box, meter)));
+        var whole = new BoxFunction(box, written.within(window.ticks().first(), box, meter));
+        visit(window, whole.trimmed(windows.order(), meter));
       } else {
         parts.addAll(window.halves());
       }
@@ -58,9 +59,7 @@ final class TurnRunner {
     return better.map(BestCut::value).orElse(turn.best());
   }
 
-  private void visit(Window given, BoxFunction whole) {
-    BoxFunction part =
-        whole.function().greatest > best() ? whole.trimmed(windows.order(), meter) : whole;
+  private void visit(Window given, BoxFunction part) {
     CutBox box = part.box();
     CutFunction function = part.function();
     Window window = given.boundedBy(function.greatest);
@@ -77,7 +76,7 @@ final class TurnRunner {
     long before = best();
     if (window.bound() > best() && (isSmall || growth <= turn.growth())) {
       try {
-        window = window.boundedBy(solve(box, function, isSmall));
+        window = window.boundedBy(solve(box, function, growth));
       } catch (Circuit.TooLarge | ArithmeticException _) {
         hard++;
         if (isSmall) {
@@ -97,19 +96,28 @@ final class TurnRunner {
     }
   }
 
-  /** Returns the box's new bound. A short try may cost as much as the encoding did. */
-  private long solve(CutBox box, CutFunction function, boolean isSmall) {
+  /**
+   * Returns the box's new bound. A short try may cost twice as much as the encoding did.
+   *
+   * <p>A window that is g times its tick covers g - 1 ticks' worth of the run. Encoding it costs in
+   * proportion to g, and solving it to the square. So a larger one would be cheaper for what it
+   * covers only while g - 2 times the solving is less than the encoding.
+   */
+  private long solve(CutBox box, CutFunction function, long growth) {
+    boolean isSmall = growth <= TickWindows.SMALL_GROWTH;
     long start = meter.used();
     var encoding = new WindowEncoding(windows.order(), box, function, best(), meter);
     long encoded = meter.used() - start;
     WindowEncoding.Result result =
         encoding.solve(
-            isSmall ? turn.window().effort() : encoded / WindowEncoding.STEPS_PER_SOLVER_STEP);
+            isSmall ? turn.window().effort() : 2 * encoded / WindowEncoding.STEPS_PER_SOLVER_STEP);
     better = result.better().isPresent() ? result.better() : better;
     boolean isClosed = result.bound() <= best();
     widest = isClosed || isSmall ? Math.max(widest, box.openEvents()) : widest;
-    easy += isClosed && meter.used() - start <= 2 * encoded ? 1 : 0;
-    hard += isClosed || isSmall ? 0 : 1;
+    long solving = meter.used() - start - encoded;
+    long excess = solving * (growth - 200) / 100;
+    easy += isClosed && solving <= 2 * encoded && excess < encoded ? 1 : 0;
+    hard += (isClosed || isSmall) && excess < 3 * encoded ? 0 : 1;
     return result.bound();
   }
 

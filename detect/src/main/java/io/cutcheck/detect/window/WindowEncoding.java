@@ -36,7 +36,6 @@ final class WindowEncoding {
   private final Meter meter;
   private final EventLiterals events;
   private final Instance instance;
-  private final Exclusions exclusions;
   private final boolean isOfWholeFunction;
   private final long least;
   private final long wanted;
@@ -64,21 +63,21 @@ final class WindowEncoding {
     demands.forEach(it -> circuit.require(encoder.atLeast(it.function, it.level)));
     var objective = new LiteralSum();
     encoder.add(widest.function, 1, Circuit.TRUE, objective);
-    objective = new CaseSplitter(circuit).split(objective, widest.level);
+    objective = new CaseSplitter(circuit, events).split(objective, widest.level);
     events.requireOrder();
     isOfWholeFunction = widest.function == function;
     least = objective.least();
     wanted = Math.max(0, Math.subtractExact(widest.level, least));
     instance = circuit.maximising(objective.positive());
-    exclusions = ParallelProbes.of(instance, work());
   }
 
   private LongConsumer work() {
     return steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps);
   }
 
-  /** The effort is in the solver's steps. */
+  /** Call it once. The effort is in the solver's steps, beyond those for the probes. */
   Result solve(long effort) {
+    Exclusions exclusions = ParallelProbes.of(instance, work());
     Maximiser.Result result =
         Maximiser.solve(instance, exclusions, wanted, effort, _ -> {}, work());
     long bound = function.greatest;

@@ -3,6 +3,8 @@ package io.cutcheck.verify.solved;
 import io.cutcheck.maxsat.Instance;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Writes each literal of a sum as an "or" of simpler ones, and counts the first of them that is
@@ -11,24 +13,31 @@ import it.unimi.dsi.fastutil.ints.IntList;
  */
 final class FirstCases {
   private static final int FEW_CONJUNCTS = 3;
-  private static final int FEW_COMBINATIONS = 8;
+  private static final int FEW_COMBINATIONS = 16;
   private static final int MOST_MEMBERS = 16384;
   private static final int SPARE_PART = 8;
 
   private final Gates gates;
+  private final Predicate<IntList> clash;
 
-  private FirstCases(Gates gates) {
+  private FirstCases(Gates gates, Predicate<IntList> clash) {
     this.gates = gates;
+    this.clash = clash;
   }
 
-  /** A sum that must nearly all be true to reach the level is refuted sooner as it is. */
-  static WeightedLiterals of(WeightedLiterals sum, long level, Gates gates) {
+  /**
+   * A sum that must nearly all be true to reach the level is refuted sooner as it is.
+   *
+   * @param clash is true only of literals that are never all true
+   */
+  static WeightedLiterals of(
+      WeightedLiterals sum, long level, Gates gates, Predicate<IntList> clash) {
     Instance.Weighted members = sum.literals();
     long spare = Math.subtractExact(members.total(), Math.subtractExact(level, sum.constant()));
     if (spare < members.total() / SPARE_PART) {
       return sum;
     }
-    var splitter = new FirstCases(gates);
+    var splitter = new FirstCases(gates, clash);
     var result = new WeightedLiterals();
     result.add(Gates.TRUE, sum.constant());
     int room = MOST_MEMBERS - members.literals().length;
@@ -36,12 +45,21 @@ final class FirstCases {
       IntList cases = splitter.disjuncts(members.literals()[at]);
       room -= cases.size() - 1;
       int noEarlier = Gates.TRUE;
+      boolean areApart = !splitter.hasOr(members.literals()[at]);
       for (int next = 0; next < cases.size(); next++) {
-        noEarlier = next == 0 ? noEarlier : gates.and(noEarlier, cases.getInt(next - 1) ^ 1);
+        noEarlier =
+            next == 0 || areApart ? noEarlier : gates.and(noEarlier, cases.getInt(next - 1) ^ 1);
         result.add(gates.and(noEarlier, cases.getInt(next)), members.weights()[at]);
       }
     }
     return room >= 0 ? result : sum;
+  }
+
+  /** Without one, the cases are stretches of chains, of which no two are true at once. */
+  private boolean hasOr(int literal) {
+    IntList conjuncts = gates.conjunctsOf(literal);
+    return gates.conjunctsOf(literal ^ 1) != null
+        || conjuncts != null && conjuncts.intStream().anyMatch(this::hasOr);
   }
 
   private IntList disjuncts(int literal) {
@@ -69,14 +87,20 @@ final class FirstCases {
   /** Adds the conjunctions for all choices of a disjunct of each further conjunct. */
   private void combine(IntList conjuncts, int[] chosen, int at, int most, IntList found) {
     if (at == chosen.length) {
-      found.add(gates.and(chosen));
+      IntList all = new IntArrayList();
+      for (int literal : chosen) {
+        all.addAll(Objects.requireNonNullElse(gates.conjunctsOf(literal), IntList.of(literal)));
+      }
+      if (all.size() > FEW_COMBINATIONS || !clash.test(all)) {
+        found.add(gates.and(chosen));
+      }
       return;
     }
     IntList options = disjuncts(conjuncts.getInt(at));
     options = options.size() > most ? IntList.of(conjuncts.getInt(at)) : options;
     for (int option = 0; option < options.size(); option++) {
       chosen[at] = options.getInt(option);
-      combine(conjuncts, chosen, at + 1, most / options.size(), found);
+      combine(conjuncts, chosen, at + 1, most / Math.max(1, options.size()), found);
     }
   }
 }

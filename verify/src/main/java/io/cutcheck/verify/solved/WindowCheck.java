@@ -44,7 +44,7 @@ final class WindowCheck {
         gates.clause(terms.atLeast(conjunct, 1));
       }
     }
-    objective = FirstCases.of(objective, level, gates);
+    objective = FirstCases.of(objective, level, gates, events::clash);
     events.addOrder();
     Instance instance = gates.instance(objective.literals());
     long wanted = Math.subtractExact(level, objective.constant());

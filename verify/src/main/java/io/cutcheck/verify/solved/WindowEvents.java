@@ -3,8 +3,11 @@ package io.cutcheck.verify.solved;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.run.Run;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -30,6 +33,9 @@ final class WindowEvents {
   // By place. An event without a literal has 0.
   private final int[] processes;
   private final int[] literals;
+
+  /** By an event's literal. */
+  private final Int2IntMap places = new Int2IntOpenHashMap();
 
   /** What each event directly needs, as lists by its place. */
   private final int[] firstNeed;
@@ -73,8 +79,23 @@ final class WindowEvents {
   private int literalAt(int place) {
     if (literals[place] == 0) {
       literals[place] = gates.fresh();
+      places.put(literals[place], place);
     }
     return literals[place];
+  }
+
+  /** Whether the literals ask for an event, and against it or an earlier one of its process. */
+  boolean clash(IntList together) {
+    for (int one = 0; one < together.size(); one++) {
+      int present = places.getOrDefault(together.getInt(one), NONE);
+      for (int other = 0; other < together.size() && present != NONE; other++) {
+        int absent = places.getOrDefault(together.getInt(other) ^ 1, NONE);
+        if (absent != NONE && absent <= present && processes[absent] == processes[present]) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private int has(int event) {

@@ -46,7 +46,9 @@ class GatesTest {
       }
       Total total = totalOf(some(wires.subList(INPUTS, wires.size()), random), random);
       WeightedLiterals sum =
-          seed % 2 == 0 ? total.sum : FirstCases.of(total.sum, total.sum.constant(), gates);
+          seed % 2 == 0
+              ? total.sum
+              : FirstCases.of(total.sum, total.sum.constant(), gates, _ -> false);
       Instance free = gates.instance(sum.literals());
       for (int bits = 0; bits < 1 << INPUTS; bits++) {
         List<int[]> clauses = new ArrayList<>(free.clauses());
@@ -70,9 +72,9 @@ class GatesTest {
       var gates = new Gates(Meter.unlimited());
       var sum = new WeightedLiterals();
       sum.add(gates.or(IntStream.range(0, cases).map(_ -> gates.fresh()).toArray()), 1);
-      int[] others = IntStream.range(0, 4093).map(_ -> gates.fresh()).toArray();
+      int[] others = IntStream.range(0, 16381).map(_ -> gates.fresh()).toArray();
       Arrays.stream(others).forEach(it -> sum.add(it, 1));
-      assertThat(FirstCases.of(sum, 0, gates).literals().literals()).endsWith(others);
+      assertThat(FirstCases.of(sum, 0, gates, _ -> false).literals().literals()).endsWith(others);
     }
   }
 

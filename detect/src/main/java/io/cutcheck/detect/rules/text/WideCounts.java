@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 /**
  * Knows the peaks on which a climb would spend most of its time in vain: counts over many processes
  * that no flow takes, and that have very many members, or several that are true at once. Elsewhere
- * joins and bounds do better than windows, and so does factoring on a count of all pairs. A long
- * sum of conditional values is like a count.
+ * joins and bounds do better than windows, and so does factoring on a count of all pairs. A sum of
+ * conditional values is like a count.
  */
 final class WideCounts {
   private static final int SAMPLES = 3;
@@ -33,7 +33,7 @@ final class WideCounts {
         || !(limit instanceof Expr.IntegerLiteral number)
         || !(value instanceof Expr.Aggregate count)
         || !(term instanceof Term.Sum sum)
-        || !(count.fold() == Expr.Fold.COUNT || isLongAndNoStaircase(sum, context))
+        || !(count.fold() == Expr.Fold.COUNT || isConditional(sum, context))
         || isOfManyPairs(count, sum, context)
         || !(isLong(sum, context)
             || number.value() >= SEVERAL
@@ -49,8 +49,9 @@ final class WideCounts {
     return sum.addends().size() > ADDENDS_PER_PROCESS * context.trace().processNames().size();
   }
 
-  private static boolean isLongAndNoStaircase(Term.Sum sum, PlanningContext context) {
-    return isLong(sum, context)
+  private static boolean isConditional(Term.Sum sum, PlanningContext context) {
+    return (isLong(sum, context)
+            || Lists.any(sum.addends(), it -> it.term() instanceof Term.Choice))
         && !Lists.any(sum.addends(), it -> it.term() instanceof Term.Extreme);
   }
 
