@@ -52,10 +52,7 @@ final class DrainCommand implements Callable<Integer> {
       }
       return await(cluster).number();
     } catch (ClusterException e) {
-      if (e.isRefusal()) {
-        throw new UsageError("cutcheck: " + e.getMessage());
-      }
-      throw e;
+      throw UsageError.unlessRefused(e);
     }
   }
 

@@ -39,10 +39,7 @@ public abstract class ClientCommand implements Callable<Integer> {
       run(cluster, spec.commandLine().getOut());
       return exit.number();
     } catch (ClusterException e) {
-      if (e.isRefusal()) {
-        throw new UsageError("cutcheck: " + e.getMessage());
-      }
-      throw e;
+      throw UsageError.unlessRefused(e);
     }
   }
 }

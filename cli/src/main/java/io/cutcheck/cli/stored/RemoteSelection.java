@@ -49,10 +49,7 @@ public record RemoteSelection(ClusterClient cluster, SelectRequest request, RowP
           .forEach((run, why) -> printer.fault(run, why, ExitCode.INVALID));
       return runs;
     } catch (ClusterException e) {
-      if (e.isRefusal()) {
-        throw new UsageError("cutcheck: " + e.getMessage());
-      }
-      throw e;
+      throw UsageError.unlessRefused(e);
     }
   }
 

@@ -171,10 +171,7 @@ public final class SubmitCommand implements Callable<Integer> {
       err.println("cutcheck: the suite is stored under the name \"" + suite + "\"");
       return runs.isEmpty() ? print(asked.suite(), recheck()) : upload(asked.suite());
     } catch (ClusterException e) {
-      if (e.isRefusal()) {
-        throw new UsageError("cutcheck: " + e.getMessage());
-      }
-      throw e;
+      throw UsageError.unlessRefused(e);
     }
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -102,6 +103,16 @@ public final class BackgroundTasks implements AutoCloseable {
     } catch (RejectedExecutionException stopping) {
       return CompletableFuture.failedFuture(new Unavailable("the node is stopping"));
     }
+  }
+
+  /** What submitted work has failed with. A bug or an error is thrown as it is. */
+  public static IOException failureOf(ExecutionException e) {
+    return switch (e.getCause()) {
+      case IOException failure -> failure;
+      case RuntimeException bug -> throw bug;
+      case Error error -> throw error;
+      default -> new Unavailable("the node is stopping", e);
+    };
   }
 
   private static boolean attempt(String name, Task task) {

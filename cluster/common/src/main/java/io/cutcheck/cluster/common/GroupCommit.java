@@ -77,12 +77,7 @@ public final class GroupCommit<M, R> {
     try {
       return results.get().get(place);
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException failure -> throw failure;
-        case RuntimeException bug -> throw bug;
-        case Error error -> throw error;
-        default -> throw new Unavailable("the node is stopping", e);
-      }
+      throw BackgroundTasks.failureOf(e);
     }
   }
 

@@ -81,11 +81,7 @@ public final class BackupFile {
 
   public static Snapshot write(CatalogView view, OutputStream file)
       throws IOException, InterruptedException {
-    return SnapshotFile.write(
-        file,
-        view.at(),
-        HistoryTable.level(view.rows()),
-        out -> RowCodec.writeAll(view.rows(), BackupFile::belongs, out));
+    return view.writeTo(file, BackupFile::belongs);
   }
 
   private static boolean belongs(Key key) {

@@ -1,18 +1,13 @@
 package io.cutcheck.cluster.keeper.rebuild;
 
 import io.cutcheck.cluster.archive.BlockId;
-import io.cutcheck.cluster.archive.Snapshot;
-import io.cutcheck.cluster.archive.SnapshotFile;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.keeper.LogContext;
 import io.cutcheck.cluster.keeper.rows.CatalogReplica;
 import io.cutcheck.cluster.keeper.rows.CatalogView;
 import io.cutcheck.cluster.keeper.rows.DraftRows;
-import io.cutcheck.cluster.keeper.rows.RowCodec;
 import io.cutcheck.cluster.keeper.rpc.LogCall;
 import io.cutcheck.cluster.peer.Member;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,16 +26,7 @@ public record KeeperRows(String node, BlockId at) {
         .calls()
         .serve(
             LogCall.ROWS,
-            _ -> context.offers().offer(out -> replica.read(view -> write(view, out))));
-  }
-
-  private static Snapshot write(CatalogView view, OutputStream file)
-      throws IOException, InterruptedException {
-    return SnapshotFile.write(
-        file,
-        view.at(),
-        HistoryTable.level(view.rows()),
-        out -> RowCodec.writeAll(view.rows(), _ -> true, out));
+            _ -> context.offers().offer(out -> replica.read(view -> view.writeTo(out, _ -> true))));
   }
 
   /** Of the members that answer, since a former keeper may have rows too. */

@@ -2,9 +2,15 @@ package io.cutcheck.cluster.keeper.rows;
 
 import io.cutcheck.cluster.archive.BlockId;
 import io.cutcheck.cluster.archive.LogPosition;
+import io.cutcheck.cluster.archive.Snapshot;
+import io.cutcheck.cluster.archive.SnapshotFile;
+import io.cutcheck.cluster.catalog.Key;
 import io.cutcheck.cluster.catalog.MemoryRows;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.function.Predicate;
 
 /**
  * The rows as of one confirmed block.
@@ -66,5 +72,12 @@ public record CatalogView(Rows rows, BlockId at) {
     return heard.cluster() != at.cluster()
         || includes(heard)
         || heard.position() < HistoryTable.forcedAt(rows);
+  }
+
+  /** Writes the rows with such keys as a snapshot's file. */
+  public Snapshot writeTo(OutputStream file, Predicate<Key> wanted)
+      throws IOException, InterruptedException {
+    return SnapshotFile.write(
+        file, at, HistoryTable.level(rows), out -> RowCodec.writeAll(rows, wanted, out));
   }
 }

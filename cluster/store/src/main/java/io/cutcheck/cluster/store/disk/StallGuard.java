@@ -59,12 +59,7 @@ public final class StallGuard {
     try {
       return result.get();
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException failure -> throw failure;
-        case RuntimeException bug -> throw bug;
-        case Error error -> throw error;
-        default -> throw new Unavailable("the node is stopping", e);
-      }
+      throw BackgroundTasks.failureOf(e);
     }
   }
 
