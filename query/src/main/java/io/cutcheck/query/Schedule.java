@@ -1,6 +1,7 @@
 package io.cutcheck.query;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /** An order in which all of a run's events can happen: so many events of each process in turn. */
 public final class Schedule {
@@ -10,6 +11,23 @@ public final class Schedule {
   private Schedule(int[] processes, int[] lengths) {
     this.processes = processes;
     this.lengths = lengths;
+  }
+
+  /** One event of each of these processes, one after another. The array is used up. */
+  public static Schedule ofSteps(int[] steps) {
+    int[] ends = new int[steps.length];
+    int turn = -1;
+    for (int step = 0, last = -1; step < steps.length; step++) {
+      int process = steps[step];
+      turn += Integer.signum(process ^ last) & 1;
+      steps[turn] = last = process;
+      ends[turn] = step + 1;
+    }
+    int[] lengths = new int[turn + 1];
+    for (int at = 0, start = 0; at < lengths.length; start = ends[at++]) {
+      lengths[at] = ends[at] - start;
+    }
+    return new Schedule(Arrays.copyOf(steps, lengths.length), lengths);
   }
 
   public int turns() {

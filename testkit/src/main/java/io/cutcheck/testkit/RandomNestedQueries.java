@@ -128,6 +128,19 @@ public final class RandomNestedQueries {
             .formatted(rare(one[0], one[0]), all, other[1], random.between(0, 3), one[1]));
   }
 
+  /** A message against the present state of one of its ends, whose values may or may not fall. */
+  public String messageAndItsEnd() {
+    return "any(name(p) == %s(m) and p.%s %s %s + %d and seq(p) %% 3 == %d for m in %s for p in procs)"
+        .formatted(
+            random.of("src", "src", "dst"),
+            random.of("up", "up", "x", "term"),
+            relation(),
+            random.of("m.credits", "sender(m).up", "sender(m).x", "sender(m).term"),
+            random.between(-2, 2),
+            random.between(0, 2),
+            random.of("sent", "inflight", "received"));
+  }
+
   /** Many cases beside a few long ranges, of which only short stretches can match. */
   public String deadline() {
     String[] first =

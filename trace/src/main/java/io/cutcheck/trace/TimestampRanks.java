@@ -1,6 +1,7 @@
 package io.cutcheck.trace;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * Numbers a run's different timestamps from 1, in ascending order, so that they compare as ints.
@@ -75,26 +76,42 @@ public final class TimestampRanks {
   }
 
   private void rankBySorting(Timestamps times) {
-    for (int event : TimestampSort.timedEvents(times, own.length)) {
-      if (examples.isEmpty() || times.compare(examples.topInt(), event) != 0) {
-        examples.add(event);
+    int[] sorted = TimestampSort.timedEvents(times, own.length);
+    long[] floors = times.floorsOf(sorted, sorted.length);
+    boolean floorsAreExact = times.allIntegers() && times.allFixedPoint();
+    int[] ranks = new int[sorted.length];
+    examples.ensureCapacity(sorted.length);
+    for (int at = 0; at < sorted.length; at++) {
+      if (at == 0
+          || floors[at - 1] != floors[at]
+          || !floorsAreExact && times.compare(sorted[at - 1], sorted[at]) != 0) {
+        examples.add(sorted[at]);
       }
-      own[event] = examples.size();
+      ranks[at] = examples.size();
+    }
+    examples.trim();
+    // In a loop of their own, the cache misses overlap.
+    for (int at = 0; at < sorted.length; at++) {
+      own[sorted[at]] = ranks[at];
     }
   }
 
   private int[] followMessages(Trace trace) {
     Events events = trace.events();
     int[] receipts = trace.messages().firstReceipts();
-    int[] sends = trace.messages().sendsReceived();
+    int[] sends = IntArrays.ensureCapacity(trace.messages().sendsReceived(), 1);
     int[] latest = own.clone();
     int[] ofProcess = new int[events.processCount()];
     for (int event : trace.order()) {
       int process = events.processOf(event);
       int known = Math.max(latest[event], ofProcess[process]);
-      for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
-        known = Math.max(known, latest[sends[slot]]);
-      }
+      int slot = receipts[event];
+      int end = receipts[event + 1];
+      // All ones if the event receives. A branch on that would often be guessed wrongly.
+      int receives = slot - end >> 31;
+      do {
+        known = Math.max(known, latest[sends[slot & receives] & receives | event & ~receives]);
+      } while (++slot < end);
       latest[event] = ofProcess[process] = known;
     }
     return latest;

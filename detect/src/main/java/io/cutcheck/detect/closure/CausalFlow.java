@@ -29,6 +29,9 @@ final class CausalFlow {
   private static final int MANY_VISITS = 1 << 10;
   private static final int STEPS_PER_HOP = 8;
 
+  /** A rise looks at so many receipts for its own amount, and a match pays for so many looks. */
+  private static final int MOST_LOOKS = 256;
+
   private final EventBox box;
   private final Events events;
   private final Payments payments;
@@ -62,8 +65,42 @@ final class CausalFlow {
   /** A flow by which no cut of the box gains so much over the least, if one is found. */
   static Optional<Flow> below(long gain, EventBox box, WeightedSum sum, Meter meter) {
     CausalFlow flow = new CausalFlow(box, sum, meter);
+    flow.matchAmounts();
     flow.followTrails();
     return flow.leavesUnpaidLessThan(gain) ? Optional.of(flow.payments.flow()) : Optional.empty();
+  }
+
+  /**
+   * An amount that was sent mostly turns up whole at its receiver, if only after many other
+   * receipts. Taking that very fall spares the searches that would undo a nearer one.
+   */
+  private void matchAmounts() {
+    Edges receipts = Edges.toSends(box.order.trace().messages());
+    long looksLeft = MANY_VISITS;
+    for (int rise : payments.unsettled(1)) {
+      int event = payments.eventOf(rise);
+      int end = receipts.first(event + 1);
+      looksLeft += 2;
+      int first =
+          Math.max(
+              looksLeft > 0 ? end - MOST_LOOKS : end,
+              receipts.first(box.from[events.processOf(event)]));
+      int edge = end;
+      while (edge > first && payments.left(rise) > 0) {
+        int send = receipts.target(--edge);
+        int change = payments.changeUpTo(send);
+        if (payments.eventOf(change) == send && payments.cancels(change, rise)) {
+          payments.pay(
+              rise,
+              change,
+              payments.left(rise),
+              payments.extended(NONE, receipts.source(edge, event), send));
+          looksLeft += MOST_LOOKS;
+        }
+      }
+      looksLeft -= end - edge;
+      meter.charge(2L * (end - edge));
+    }
   }
 
   /** All rises take one hop at a time, so the nearest gets a fall, and their reads overlap. */

@@ -83,6 +83,11 @@ final class Payments {
     return Math.abs(left[change]);
   }
 
+  /** Whether the change is a fall that has just what the rise is owed. */
+  boolean cancels(int change, int rise) {
+    return left[change] == -left[rise];
+  }
+
   /** The last change up to this event, on whatever process. */
   int changeUpTo(int event) {
     return numbering.floor(event) + 1;

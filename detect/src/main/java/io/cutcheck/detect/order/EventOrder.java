@@ -155,11 +155,11 @@ public final class EventOrder {
 
   /** These events, one after another. */
   public Schedule schedule(int[] inOrder) {
-    Schedule.Builder schedule = new Schedule.Builder(inOrder.length);
-    for (int event : inOrder) {
-      schedule.run(events.processOf(event), 1);
+    int[] steps = new int[inOrder.length];
+    for (int step = 0; step < steps.length; step++) {
+      steps[step] = events.processOf(inOrder[step]);
     }
-    return schedule.build();
+    return Schedule.ofSteps(steps);
   }
 
   public MovingCut rising() {

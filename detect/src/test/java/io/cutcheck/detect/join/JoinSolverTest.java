@@ -132,6 +132,14 @@ class JoinSolverTest {
   }
 
   @Test
+  void agreesWithBruteForceOnMessagesAndTheirEnds() {
+    compare(
+        RUNS / 10,
+        seed -> RandomRuns.withHistory(seed, 3, 16),
+        seed -> asPossibly(new RandomNestedQueries(seed)::messageAndItsEnd));
+  }
+
+  @Test
   void agreesWithBruteForceOnDeadlines() {
     compare(
         RUNS / 40,

@@ -218,10 +218,11 @@ final class GuardSolver {
     int process = ScopedName.process(new StateRef.Bound(name.name), name, trace);
     int first = name.domain instanceof Domain.EventStates ? 1 : 0;
     int last = trace.events().countOf(process);
+    IntPredicate withItsLabel = labelTest(name, process);
     IntPredicate test =
         state -> {
           name.state = state;
-          return state >= first && state <= last && choose(next);
+          return state >= first && state <= last && withItsLabel.test(state) && choose(next);
         };
     boolean found =
         Lists.all(reads.get(name), GuardSolver::changesOnlyByAssignment)
@@ -229,6 +230,30 @@ final class GuardSolver {
             : anyBetween(first, last + 1, test);
     name.state = OPEN;
     return found;
+  }
+
+  /** As {@link #kindTest}, for a guard like {@code label(e) == "crash"}. */
+  private IntPredicate labelTest(ScopedName name, int process) {
+    for (Guard guard : guards) {
+      if (guard.condition()
+              instanceof
+              Expr.Comparison(
+                  var relation,
+                  Expr.StateProperty(var state, var property, _),
+                  Expr.StringLiteral label,
+                  _)
+          && relation == (guard.truth() ? Relation.EQUAL : Relation.NOT_EQUAL)
+          && property == Expr.Property.LABEL
+          && state instanceof StateRef.Bound(String bound)
+          && guard.scope().find(bound) == name) {
+        int code = trace.strings().codeOf(label.value());
+        return candidate -> {
+          evaluator.charge();
+          return evaluator.isExhausted() || trace.labels().codeAt(process, candidate) == code;
+        };
+      }
+    }
+    return _ -> true;
   }
 
   private static boolean changesOnlyByAssignment(Expr read) {

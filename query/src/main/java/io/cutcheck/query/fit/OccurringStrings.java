@@ -20,18 +20,17 @@ import java.util.stream.IntStream;
 
 /**
  * The strings that a variable, map, field, label or name ever has in one run. A column is scanned
- * only until the wanted string shows, or once in full if many are wanted.
+ * only until the wanted string shows, or once in full if those scans grow long.
  */
 final class OccurringStrings {
   private static final int MOST_SAMPLES = 1000;
-  private static final int MOST_SCANS = 3;
 
   /** What is read, and on which processes. Labels have no name. */
   private record StringSource(Class<?> kind, Optional<String> name, IntList processes) {}
 
   private final RunSchema schema;
   private final Trace trace;
-  private final Map<StringSource, Integer> scans = new HashMap<>();
+  private final Map<StringSource, Long> scanned = new HashMap<>();
   private final Map<StringSource, BitSet> codes = new HashMap<>();
   private BitSet destinations;
 
@@ -74,9 +73,14 @@ final class OccurringStrings {
   }
 
   private boolean hasCode(Expr read, ScopedName scope, int wanted) {
-    return scans.merge(sourceOf(read, scope), 1, Integer::sum) <= MOST_SCANS
-        ? anyCode(read, scope, code -> code == wanted)
-        : codesOf(read, scope).get(wanted);
+    StringSource source = sourceOf(read, scope);
+    if (codes.containsKey(source) || scanned.getOrDefault(source, 0L) > trace.events().count()) {
+      return codesOf(read, scope).get(wanted);
+    }
+    long[] seen = {0};
+    boolean found = anyCode(read, scope, code -> ++seen[0] > 0 && code == wanted);
+    scanned.merge(source, seen[0], Long::sum);
+    return found;
   }
 
   private BitSet codesOf(Expr read, ScopedName scope) {

@@ -165,7 +165,8 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
           context.box = BoxRestriction.of(context, block).orElse(null);
           return context.box == null
               ? Optional.empty()
-              : OuterNest.trueCut(context, plan, new PrefixFolds(context).in(block));
+              : OuterNest.trueCut(
+                  context, plan, CountersAtSends.in(new PrefixFolds(context).in(block)));
         };
     var expander = new BlockExpander(formulas::newNumber, meter);
     for (Block block : expander.of(formulas.of(predicate))) {

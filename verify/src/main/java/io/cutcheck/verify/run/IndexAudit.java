@@ -151,6 +151,9 @@ record IndexAudit(Run run) {
 
   boolean agreesOnTimestampRanks() {
     TimestampRanks ranks = run.trace.timestampRanks();
+    if (run.hasFixedPointTimestamps()) {
+      return new RankedTimes(run, ranks).agreeWith(run, ranks);
+    }
     boolean agree = true;
     for (int rank = 2; rank <= ranks.count(); rank++) {
       agree &= compare(ranks.example(rank - 1), ranks.example(rank)) < 0;
@@ -166,12 +169,6 @@ record IndexAudit(Run run) {
   }
 
   private int compare(int event, int other) {
-    if (!run.hasFixedPointTimestamps()) {
-      return run.timestamp(event).compareTo(run.timestamp(other));
-    }
-    int order = Long.compare(run.timestampFloor(event), run.timestampFloor(other));
-    return order != 0
-        ? order
-        : Long.compare(run.timestampFraction(event), run.timestampFraction(other));
+    return run.timestamp(event).compareTo(run.timestamp(other));
   }
 }

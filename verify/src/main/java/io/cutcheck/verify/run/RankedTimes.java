@@ -18,4 +18,27 @@ final class RankedTimes {
       fractions[rank] = run.timestampFraction(ranks.example(rank));
     }
   }
+
+  /** Whether they ascend, and each event has the rank of its own timestamp, or else 0. */
+  boolean agreeWith(Run run, TimestampRanks ranks) {
+    boolean agree = true;
+    for (int rank = 2; rank < floors.length; rank++) {
+      agree &=
+          floors[rank - 1] < floors[rank]
+              || floors[rank - 1] == floors[rank] && fractions[rank - 1] < fractions[rank];
+    }
+    long differences = 0;
+    for (int event = 0, end = run.events(); event < end; event++) {
+      int rank = ranks.of(event);
+      if (run.hasTimestamp(event)) {
+        differences |=
+            rank - 1 >> 31
+                | floors[rank] ^ run.timestampFloor(event)
+                | fractions[rank] ^ run.timestampFraction(event);
+      } else {
+        differences |= rank;
+      }
+    }
+    return agree && differences == 0;
+  }
 }

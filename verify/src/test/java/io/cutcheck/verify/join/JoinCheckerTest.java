@@ -166,6 +166,14 @@ class JoinCheckerTest {
   }
 
   @Test
+  void boundsACounterAtItsSend() {
+    forShape(
+        RUNS / 2,
+        seed -> RandomRuns.withHistory(seed, 3, 16),
+        RandomNestedQueries::messageAndItsEnd);
+  }
+
+  @Test
   void followsHandovers() {
     forShape(RUNS / 2, seed -> RandomRuns.withHistory(seed, 2, 30), RandomNestedQueries::exclusion);
   }

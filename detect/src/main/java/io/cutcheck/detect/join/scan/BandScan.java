@@ -14,7 +14,7 @@ import java.util.Optional;
  * Pairs each case with the rows of its bucket that reach all its {@link Threshold}s, if {@link
  * SortedBuckets} puts those in a short band: a band join (DeWitt, Naughton and Schneider 1991). So
  * one key's rows are ordered once, and a case costs a binary search. A case with a long band is
- * left to the zones, and if most have one, it stops trying.
+ * left to the zones, and if most have one, or most rows pass, it stops trying.
  */
 final class BandScan {
   /** What becomes of a case with a short band. */
@@ -45,6 +45,8 @@ final class BandScan {
   private final IntList passing = new IntArrayList();
   private long tried;
   private long missed;
+  private long rowsMet;
+  private long rowsPassed;
 
   private BandScan(
       Scope scope, HashIndex index, Taker taker, List<Threshold> thresholds, int cheap) {
@@ -86,7 +88,7 @@ final class BandScan {
   }
 
   boolean isUseful() {
-    return tried < LEAST_TRIED || 4 * missed < 3 * tried;
+    return tried < LEAST_TRIED || 4 * missed < 3 * tried && 4 * rowsPassed < 3 * rowsMet;
   }
 
   /**
@@ -94,6 +96,9 @@ final class BandScan {
    * those are.
    */
   int scan(Batch batch, int[] rows, int[] buckets, int count) {
+    for (int i = 0; i < count; i++) {
+      rowsMet += index.sizeOf(buckets[i]);
+    }
     int left = scan(batch, rows, buckets, count, cheap);
     if (left > 0 && cheap < thresholds.size()) {
       left = scan(batch, rows, buckets, left, thresholds.size());
@@ -129,6 +134,7 @@ final class BandScan {
 
   private boolean isTaken(Batch batch, int row, long bits) {
     passing.clear();
+    rowsPassed += Long.bitCount(bits);
     for (long rest = bits; rest != 0; rest &= rest - 1) {
       passing.add(sorted.rowAt(Long.numberOfTrailingZeros(rest)));
     }

@@ -63,7 +63,11 @@ public final class JoinExecution {
         conditions.add(condition);
       }
     }
-    Pipeline pipeline = new Pipeline(scope, query.names(), conditions, conditions);
+    List<Scalar> all =
+        context.fixedMessages.isEmpty()
+            ? SenderBounds.addedTo(conditions, query.names(), context.columns)
+            : conditions;
+    Pipeline pipeline = new Pipeline(scope, query.names(), all, all);
     pipeline.asJoin(matches, lastStage(pipeline.remainingConditions(), modality)).push(start);
   }
 
