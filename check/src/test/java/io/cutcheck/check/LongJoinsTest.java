@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Test;
  * known greatest value, which both opinions must find, and must not find one more.
  */
 class LongJoinsTest {
-  private static final int RUNS = Integer.getInteger("runs", 12);
-  private static final int SCHEDULERS = 4;
+  private static final int RUNS = Integer.getInteger("runs", 6);
+  private static final int SCHEDULERS = 10;
   private static final int ROUNDS = 120;
-  private static final int HOLDS_A_ROUND = 12;
+  private static final int HOLDS_A_ROUND = 40;
   private static final int ANSWERS = 1_500;
 
   /** The engine's pieces: thousands of holds meet each of a few long ranges. */
@@ -38,6 +38,8 @@ class LongJoinsTest {
     for (int seed = 0; seed < RUNS; seed++) {
       Random random = new Random(seed);
       Map<String, String> logs = new HashMap<>();
+      // With one worker, the query would name it, and need no pairs.
+      add(logs, "w-idle", "{}");
       int[] times = new int[SCHEDULERS];
       int latest = Integer.MIN_VALUE;
       for (int round = 0; round < ROUNDS; round++) {
@@ -53,7 +55,8 @@ class LongJoinsTest {
           releases.add("{'id':'m%d-%d','to':'s%d'}".formatted(round, scheduler, scheduler));
         }
         for (int hold = 0; hold < HOLDS_A_ROUND; hold++) {
-          int until = now + random.nextInt(4_000);
+          int until =
+              now + (round == ROUNDS - 1 - seed % 20 && hold == 0 ? 0 : 1 + random.nextInt(50));
           latest = Math.max(latest, now - until);
           add(logs, "w", "{'set':{'busy':true,'until':%d}}", until);
           add(logs, "w", "{'set':{'busy':false}}");
@@ -62,7 +65,7 @@ class LongJoinsTest {
       }
       assertGreatest(
           latest,
-          "possibly any(w.busy and s.t >= w.until + # for w in procs(\"w\") for s in"
+          "possibly any(w.busy and s.t >= w.until + # for w in procs(\"w*\") for s in"
               + " procs(\"s*\"))",
           logs);
     }

@@ -114,6 +114,15 @@ public final class StepTable {
 
   /** Whether some step after the first of these, up to the last, is below the one before it. */
   public boolean falls(int first, int last) {
+    return falls().countUpTo(first) != falls().countUpTo(last);
+  }
+
+  /** Whether a good part of its steps go down, apart from those that start a series. */
+  public boolean oftenFalls() {
+    return 4L * (falls().countUpTo(steps() - 1) - processes.length) > steps();
+  }
+
+  private RankedBits falls() {
     RankedBits known = falls;
     if (known == null) {
       int[] bits = new int[steps() / Integer.SIZE + 1];
@@ -122,7 +131,7 @@ public final class StepTable {
       }
       falls = known = new RankedBits(bits);
     }
-    return known.countUpTo(first) != known.countUpTo(last);
+    return known;
   }
 
   /** Whether this is of a map's entries, and the other says where that map has its keys. */

@@ -214,9 +214,31 @@ abstract class LoopNest {
 
   /** The operator that gives the rows of a table: those that may meet its own conjuncts. */
   final Sink scan(TableSpec spec, Sink next) {
+    List<JoinFormula> single =
+        Lists.concat(spec.keys(), erraticReads(spec.access().names().getFirst()));
     return spec.access()
         .scan()
-        .apply(refine(spec.access().names(), spec.own(), steady(spec.keys(), next)));
+        .apply(refine(spec.access().names(), spec.own(), steady(single, next)));
+  }
+
+  /**
+   * The variables of a name for events that are compared with other names, and often fall. Bounds
+   * on a range of those say little.
+   */
+  private List<JoinFormula> erraticReads(Name name) {
+    if (!(name instanceof Name.States states && states.tense() == Name.Tense.EVENT)) {
+      return List.of();
+    }
+    return block.conjuncts().stream()
+        .filter(it -> it.names().size() > 1)
+        .flatMap(JoinFormula::flattened)
+        .filter(
+            it ->
+                it instanceof Read read
+                    && read.state().equals(StatePath.of(name))
+                    && read.table().isVariable()
+                    && read.table().oftenFalls())
+        .toList();
   }
 
   private Sink join(List<TableSpec> specs, List<JoinFormula> differing, Sink next) {

@@ -39,6 +39,11 @@ public final class Steps {
     return values[step];
   }
 
+  /** How many steps are below the one before. */
+  public int fallCount() {
+    return falls().floor(size - 1) + 1;
+  }
+
   /** Writes the least and the greatest value from the first step to the last into a row. */
   public void bound(int first, int last, long[] low, long[] high, int row) {
     long least = values[first];

@@ -10,6 +10,7 @@ import io.cutcheck.detect.join.column.ColumnStore;
 import io.cutcheck.detect.join.column.EntryIndex;
 import io.cutcheck.detect.join.column.MessagesAtStates;
 import io.cutcheck.detect.join.column.StepColumn;
+import io.cutcheck.detect.join.column.Steps;
 import io.cutcheck.detect.join.interval.Batch;
 import io.cutcheck.detect.join.interval.CutBounds;
 import io.cutcheck.detect.join.interval.Node;
@@ -33,12 +34,19 @@ import java.util.function.Predicate;
  * map follows its changes, never its keys times its states.
  */
 final class TableBuilder {
+  private static final int LONG_RANGE = 64;
+  private static final int STEPS_PER_FALL = 4;
+
   private final JoinContext context;
   private final CutBounds bounds;
   private final Scope scope;
   private final Table table;
   private final BoundName name;
   private final List<Scalar> conditions;
+
+  /** The variables of the name's states that a condition compares with other names. */
+  private final List<Scalar> linkedReads;
+
   private final Batch batch = new Batch();
   private final int[] members;
   private int[] firstStates;
@@ -54,6 +62,17 @@ final class TableBuilder {
     this.table = new Table(scope, names);
     this.name = names.getFirst();
     this.conditions = new ArrayList<>(Lists.filter(all, table::determines));
+    this.linkedReads =
+        all.stream()
+            .filter(it -> !table.determines(it))
+            .flatMap(Scalars::parts)
+            .filter(
+                it ->
+                    it instanceof Scalar.OfState read
+                        && read.attribute() == Scalar.StateAttribute.VARIABLE
+                        && read.state().equals(StateTerm.of(name)))
+            .distinct()
+            .toList();
     this.members = batch.column(scope.slotOf(name));
     if (name.isState()) {
       firstStates = batch.column(scope.slotOf(name) + 1);
@@ -117,6 +136,21 @@ final class TableBuilder {
         Lists.filter(sides, it -> table.determines(it) && !table.compile(it).isExact());
     table.joinRanges(oneRowEach && changing.isEmpty());
     changing.forEach(side -> cutAt(side, true));
+    if (name.sort() == BoundName.Sort.PAST_STATE
+        && name.firstState() > 0
+        && table.states() > (long) LONG_RANGE * table.size()) {
+      linkedReads.stream().filter(this::jumpsAbout).forEach(read -> cutAt(read, true));
+    }
+  }
+
+  /**
+   * Halving a range of events tells little of such a variable, where its single values could be
+   * sorted.
+   */
+  private boolean jumpsAbout(Scalar read) {
+    Steps steps = context.columns.columnOf(read).steps();
+    return (long) STEPS_PER_FALL * (steps.fallCount() - context.trace.processNames().size())
+        > steps.size();
   }
 
   private void fillHolders(Scalar.OfEntry entry, boolean oneRowEach, List<Scalar> sides) {
