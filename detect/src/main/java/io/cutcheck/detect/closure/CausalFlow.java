@@ -32,6 +32,9 @@ final class CausalFlow {
   /** A rise looks at so many receipts for its own amount, and a match pays for so many looks. */
   private static final int MOST_LOOKS = 256;
 
+  /** Small amounts are often equal by chance. */
+  private static final int AMOUNT_PER_LOOK = 4;
+
   private final EventBox box;
   private final Events events;
   private final Payments payments;
@@ -83,7 +86,10 @@ final class CausalFlow {
       looksLeft += 2;
       int first =
           Math.max(
-              looksLeft > 0 ? end - MOST_LOOKS : end,
+              end
+                  - (int)
+                      Math.min(
+                          looksLeft > 0 ? MOST_LOOKS : 0, payments.left(rise) / AMOUNT_PER_LOOK),
               receipts.first(box.from[events.processOf(event)]));
       int edge = end;
       while (edge > first && payments.left(rise) > 0) {
