@@ -9,6 +9,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | on | entry | in short |
 | --- | --- | --- |
 | the whole | [modules](modules.md) | why there are `check`, `view` and `testkit` |
+| | [packages](packages.md) | how the large modules were divided, what kept the catalog in cycles, and why the cluster is not 62,000 lines |
 | | [build-time](build-time.md) | what `mvn verify` and CI wait for, and a flaky simulation |
 | | [blind-system](blind-system.md) | the tuning on a system written from the contract alone: 1.88 times as fast against a bar of 2, all decided |
 | | [regression-tests](regression-tests.md) | each defect of `0a21eca`, its test, and how that test fails there |

@@ -766,3 +766,10 @@ Two recorders with judges of their own then held clients' calls against the prom
 | `976f4424`, with the fix of the rebuild | 400118 | five nodes, 10,637 racing calls and 16 faults, with late calls and a lost catalog | no rule broken, of 32. That is 41 promises kept, and the rest untried |
 
 Neither judge has a rule on receipts, `init`, `--resolve` or declared machines, so those were not tried under load. Nor was a bucket, the page or a Kubernetes install tried at all.
+
+## The count of copies
+
+The audit walked each disk once, and read files as it went. So it could miss a pack and its successor, and count a moved file twice.
+`audit/copy_count.py` lists all disks twice before it reads any. A copy counts only if both listings have it, which is stricter than before.
+A run is looked at again only if a file that may hold it came or went meanwhile, and after ten such looks it is short. Its tests put a rewrite or a move between any two steps of a look.
+The counts in a bucket, and from listings that an operator makes, are as they were.

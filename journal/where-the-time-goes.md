@@ -62,7 +62,7 @@ What else it showed:
 - **A slow machine starves its own jobs.** One validated over 40 uploads and finished four checks, since validating goes first, and its waiting jobs were not stolen. That is the run of 510 s. A queue that is pulled has no such state.
 - **A MB that is received or sent costs about 10 ms of a core,** with its hashes and writes. So a worker that fetches JSON may pay 0.75 s, and so may its replica. Column logs are a third of that, so they matter more here than on one machine.
 - **Cold nodes are three times as slow.** Their first 2,750 runs, six each, took 235 s. On five such machines the compiler had had 37 to 51 s each after eight runs.
-- At the founding the first leader stepped down as too slow, under the calls of 475 blank nodes. `cluster init` took 23 s, and then said that the cluster had existed already.
+- At the founding the first leader stepped down as too slow, under the calls of 475 blank nodes. `cluster init` took 23 s, and then said that the cluster had existed already ([mended](bugs/init-says-that-its-cluster-existed.md)).
 
 So, in order: the questions and the reading (7.0 s, against a limit of 1.7); the bytes (4.0 s, against 1.15); a cold process. Coordination is not what limits this size.
 

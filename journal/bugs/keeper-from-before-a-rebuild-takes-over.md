@@ -33,12 +33,12 @@ What is left, and why it loses nothing:
 - Writes that were given up *within* the epoch that was restored look like an uncommitted tail. The leader's snapshot replaces them, and they are not set aside.
   None of them mixes into the catalog (`ForeignDiskTest.aDiskThatWentFurtherInTheEpochThatWasRestoredKeepsNoneOfIt`). Each call among them that was acknowledged is in the store too, so it is [missed](restored-catalog-is-read-until-rebuilt.md) and rebuilt like any that the restore has lost.
 - If most disks are foreign, of one history, and the other server has lost its restart marker too, only the time of day tells that from one old disk beside two sound ones.
-  So a mark has its leader's time, and the majority waits for the operator if another history was elected later (`SurveyTest`). With clocks that were set back they still win, and the other disk is kept.
+  So a mark has its leader's time, and the majority waits for the operator if another history was elected later (`EnsembleSurveyTest`). With clocks that were set back they still win, and the other disk is kept.
   To the nodes that is a restore, or the return of a former catalog: they refuse what it lacks, and a rebuild gives it back (`LostCallsTest`, `RetentionAfterLossTest.aRunOfAYoungerCatalogGetsItsWholeRetentionWhenAnOlderOneReturns`).
 
 ## Test
 
-`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, `anotherClustersFolderIsSetAside` and `aDiskFromBeforeTheFirstMarkIsNotBuiltUpon`, with real servers. `SurveyTest` has the table of decisions.
+`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, `anotherClustersFolderIsSetAside` and `aDiskFromBeforeTheFirstMarkIsNotBuiltUpon`, with real servers. `EnsembleSurveyTest` has the table of decisions.
 
 ## Cost
 

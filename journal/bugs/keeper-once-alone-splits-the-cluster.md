@@ -15,7 +15,7 @@ While the node still runs alone, a node that reaches its server answers 503 and 
 
 ## Test
 
-`ForeignDiskTest.aServerThatOnceRanAloneJoinsTheOthers`, and `SurveyTest`.
+`ForeignDiskTest.aServerThatOnceRanAloneJoinsTheOthers`, and `EnsembleSurveyTest`.
 
 ## Cost
 

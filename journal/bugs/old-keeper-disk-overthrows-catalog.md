@@ -14,7 +14,7 @@ See there. The disk is set aside as soon as the others have answered.
 
 ## Test
 
-`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, and `SurveyTest`.
+`ForeignDiskTest.disksFromBeforeARebuildGiveWayToAMajorityAndNeverDisplaceALiveDisk`, and `EnsembleSurveyTest`.
 
 ## Cost
 

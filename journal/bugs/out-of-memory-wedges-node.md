@@ -18,7 +18,7 @@ Admission counted the run and not the question. Nothing noticed a dead thread, a
 
 ## Test
 
-`VitalsTest` with real processes, `HeapWatchdogTest` and `QuestionMemoryTest`.
+`FatalErrorsTest` with real processes, `HeapWatchdogTest` and `QuestionMemoryTest`.
 
 ## Cost
 
@@ -29,7 +29,7 @@ A node needs a supervisor, which `cluster up` is not. One that loses its majorit
 96 wide queries of six kinds exhausted no heap of 1 GiB. Two nodes with 2.4 GiB took and checked six runs of 4 million events, and stayed up.
 `HeapWatchdogTest` and `QuestionMemoryTest` fail when their fixes are disabled.
 
-Broken: ZooKeeper replaced the JVM's handler of uncaught errors, so the thread `zookeeper-server` and others died and the node stayed up. `EmbeddedServer` now puts the handler back (`VitalsWithZooKeeperTest`).
+Broken: ZooKeeper replaced the JVM's handler of uncaught errors, so the thread `zookeeper-server` and others died and the node stayed up. `EmbeddedServer` now puts the handler back (`FatalErrorsWithZooKeeperTest`).
 When three uploads each exhausted the heaps of nine nodes, six of them lost a thread that merely ticks, and a seventh exited. Those threads now go on after a shortage, and `HeapWatchdog` judges the rest.
 Such an upload can still strike another thread, and so end a node with a small heap: that happened once in about 20 tries with 256 MB.
 That is [upload-ends-node-with-full-heap](upload-ends-node-with-full-heap.md).
