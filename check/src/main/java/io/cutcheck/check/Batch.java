@@ -177,7 +177,7 @@ public record Batch(
             trimmer.betweenQuestions();
           }
         };
-    Checker checker = new Checker(trace);
+    Checker checker = new Checker(trace, MessageIds.in(run, limits));
     Report report =
         followUp.apply(
             trace, checker, checker.report(run.name(), suite, options, ownThreads, starting));

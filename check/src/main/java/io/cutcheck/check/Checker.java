@@ -70,6 +70,7 @@ public final class Checker {
   private final Verifier verifier;
   private final Certifier certifier;
   private final LongSupplier nanoTime;
+  private final MessageIds ids;
 
   /** For the latest questions that add columns to the run, by {@link Additions#keyOf}. */
   private final MeteredCache<Object, Checker> extended = new MeteredCache<>(2);
@@ -80,6 +81,16 @@ public final class Checker {
 
   /** The same, with another clock for the times in a verdict's stats. */
   public Checker(Trace trace, LongSupplier nanoTime) {
+    this(trace, nanoTime, MessageIds.NONE);
+  }
+
+  /** One whose {@link Holds} name their messages. */
+  public Checker(Trace trace, MessageIds ids) {
+    this(trace, System::nanoTime, ids);
+  }
+
+  private Checker(Trace trace, LongSupplier nanoTime, MessageIds ids) {
+    this.ids = ids;
     this.nanoTime = nanoTime;
     this.trace = trace;
     this.fitter = new Fitter(trace);
@@ -110,7 +121,7 @@ public final class Checker {
                 throw e;
               } catch (RuntimeException | Error e) {
                 // It was stopped at an arbitrary point, so what it has cached may be half made.
-                current.set(new Checker(trace, nanoTime));
+                current.set(afresh());
                 return Verdict.of(question.on(trace), Outcome.Failed.of(e), List.of());
               }
             });
@@ -144,12 +155,30 @@ public final class Checker {
    * @throws QueryError if those make the question invalid
    */
   public Checker on(Question question, SafePoint safePoint) {
+    return on(question, safePoint, false);
+  }
+
+  private Checker on(Question question, SafePoint safePoint, boolean hasSpareThread) {
     return question.query().additions().isEmpty() || trace.hasAddedColumns()
         ? this
         : extended.get(
             Additions.keyOf(question),
             Meter.unlimited(),
-            _ -> new Checker(AddedRuns.of(verifier.run(), question, safePoint), nanoTime));
+            _ ->
+                new Checker(
+                    AddedRuns.of(verifier.run(), question, safePoint, hasSpareThread),
+                    nanoTime,
+                    ids));
+  }
+
+  /** The same checker, without what it has cached. */
+  public Checker afresh() {
+    return new Checker(trace, nanoTime, ids);
+  }
+
+  /** What to delay for a witness of the predicate to happen; nothing if no delay is decisive. */
+  public Optional<String> holdsInWords(Question question, int[] cut, SafePoint safePoint) {
+    return explainer(question, safePoint).holdsFor(cut).inWords(trace, ids);
   }
 
   public Trace trace() {
@@ -159,7 +188,7 @@ public final class Checker {
   private Verdict answerOnItsRun(Question question, CheckOptions options, boolean explained) {
     Checker checker;
     try {
-      checker = on(question, options.safePoint());
+      checker = on(question, options.safePoint(), options.workers().ownThreads() > 1);
     } catch (QueryError error) {
       return invalid(question, error);
     } catch (OutOfSteps | TooManyRows _) {
@@ -290,7 +319,9 @@ public final class Checker {
           verdict.outcome() instanceof Outcome.Measured it
               ? question.withQuery(question.query().reaching(it.value()))
               : question;
-      schedule = schedule.withHolds(explainer(claim, options.safePoint()).holdsFor(witness.cut()));
+      schedule =
+          schedule.withHolds(
+              explainer(claim, options.safePoint()).holdsFor(witness.cut()).withIds(trace, ids));
     }
     return verdict.withOutcome(verdict.outcome().withReplay(Optional.of(schedule)));
   }

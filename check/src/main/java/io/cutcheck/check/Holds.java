@@ -39,13 +39,27 @@ public record Holds(List<Hold> holds) implements Json {
    * @param decisive whether it is among those few that alone make the predicate true, though at a
    *     later cut
    * @param message where the first message that it receives was sent
+   * @param id that message's
    */
   public record Hold(
       @JsonForm.Inline Reason.Place place,
       BigDecimal by,
       boolean decisive,
       String description,
-      Optional<Reason.Place> message) {}
+      Optional<Reason.Place> message,
+      Optional<String> id) {
+    private Hold named(Trace trace, MessageIds ids) {
+      int process = trace.processNames().indexOf(place.process());
+      Optional<String> found = message.flatMap(_ -> ids.firstReceivedBy(process, place.event()));
+      return new Hold(place, by, decisive, description, message, found);
+    }
+
+    private String inWords() {
+      String what = id.map(it -> Json.quote(it) + ", ").orElse("") + description;
+      return "%s (%s)%s for %s"
+          .formatted(what, place.inWords(), id.isPresent() ? "," : "", by.toPlainString());
+    }
+  }
 
   /** Whether the run has timestamps by which to tell. */
   public static boolean suit(Trace trace) {
@@ -195,20 +209,19 @@ public record Holds(List<Hold> holds) implements Json {
         by,
         decisive,
         description,
-        message.map(it -> Reason.Place.of(trace, trace.messages().sendEvent(it))));
+        message.map(it -> Reason.Place.of(trace, trace.messages().sendEvent(it))),
+        Optional.empty());
+  }
+
+  Holds withIds(Trace trace, MessageIds ids) {
+    return new Holds(Lists.map(holds, it -> it.named(trace, ids)));
   }
 
   /** Nothing, if no delay is decisive. */
-  public Optional<String> inWords() {
+  Optional<String> inWords(Trace trace, MessageIds ids) {
     List<Hold> decisive = Lists.filter(holds, Hold::decisive);
     List<String> shown =
-        decisive.stream()
-            .limit(MOST_IN_WORDS)
-            .map(
-                it ->
-                    "%s (%s) for %s"
-                        .formatted(it.description, it.place.inWords(), it.by.toPlainString()))
-            .toList();
+        decisive.stream().limit(MOST_IN_WORDS).map(it -> it.named(trace, ids).inWords()).toList();
     return Optional.of(shown)
         .filter(it -> !it.isEmpty())
         .map(

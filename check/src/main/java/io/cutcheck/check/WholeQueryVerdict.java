@@ -116,7 +116,10 @@ record WholeQueryVerdict(
       verdict =
           verdict.withDetail(
               Reason.DETAIL,
-              holds.flatMap(Holds::inWords).map(reason::withSentence).orElse(reason));
+              holds
+                  .flatMap(it -> it.inWords(trace, MessageIds.NONE))
+                  .map(reason::withSentence)
+                  .orElse(reason));
     }
     return checker.withCause(verdict, question, binding, options);
   }

@@ -72,7 +72,7 @@ public record WitnessExplainer(
   }
 
   /** For a run that {@linkplain Holds#suit suits} them, and a witness of the predicate. */
-  public Holds holdsFor(int[] cut) {
+  Holds holdsFor(int[] cut) {
     CutEvaluator evaluator = evaluator(cut, Meter.of(steps(), safePoint));
     return Holds.of(trace, cut, other -> evaluator.at(other).isTrue(query.predicate()));
   }

@@ -10,6 +10,7 @@ import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.Events;
+import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.util.HashMap;
@@ -41,12 +42,13 @@ class HoldsTest {
   void onlyTheMessageThatMattersIsDecisive() throws IOException {
     Trace trace = LEASES.trace();
     Question question = Question.adHoc("possibly count(p.lease for p in procs) > 1");
-    Verdict verdict = new Checker(trace).check(question, PROOFS);
+    var checker = new Checker(trace, MessageIds.in(LEASES.source(), Limits.DEFAULT));
+    Verdict verdict = checker.check(question, PROOFS);
     assertThat(verdict.toJson())
         .contains(
             """
             "holds":[{"process":"a","event":1,"file":"a.jsonl","line":2,"by":40,"decisive":true,"description":"the revoke from server to a",\
-            "message":{"process":"server","event":1,"file":"server.jsonl","line":1}},{"process":"idle","event":1,"file":"idle.jsonl","line":1,"by":49,"decisive":false,\
+            "message":{"process":"server","event":1,"file":"server.jsonl","line":1},"id":"revoke"},{"process":"idle","event":1,"file":"idle.jsonl","line":1,"by":49,"decisive":false,\
             """);
     assertThat(
             Verdict.parse(verdict.toBytes())
@@ -58,12 +60,33 @@ class HoldsTest {
                 .holds())
         .isPresent();
     assertThat(
-            new Diagnoser(trace, new Checker(trace), CheckOptions.DEFAULT)
+            new Diagnoser(trace, checker, CheckOptions.DEFAULT)
                 .diagnose(question, verdict, false)
                 .sentences())
         .contains(
-            "To make it happen, hold the revoke from server to a (a.jsonl:2) for 40, in the unit of"
-                + " ts.");
+            "To make it happen, hold \"revoke\", the revoke from server to a (a.jsonl:2), for 40,"
+                + " in the unit of ts.");
+  }
+
+  @Test
+  void theIdIsThatOfTheMessageWhichIsDescribed() {
+    var run =
+        new RandomRun(
+            "two messages in one event",
+            Map.of(
+                "a.jsonl",
+                "{'ts':2,'set':{'recv':1},'recv':['late','early']}\n".replace('\'', '"'),
+                "b.jsonl",
+                "{'ts':1,'send':[{'id':'early','to':'a','data':{'kind':'early'}},{'id':'late','to':'a','data':{'kind':'late'}}]}\n{'ts':9}\n"
+                    .replace('\'', '"')));
+    Trace trace = run.trace();
+
+    Holds holds =
+        Holds.of(trace, new int[] {0, 2}, _ -> false)
+            .withIds(trace, MessageIds.in(run.source(), Limits.DEFAULT));
+
+    Holds.Hold hold = holds.holds().getFirst();
+    assertThat(hold.description()).isEqualTo("the " + hold.id().orElseThrow() + " from b to a");
   }
 
   @Test

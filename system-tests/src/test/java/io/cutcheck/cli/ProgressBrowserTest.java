@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +90,30 @@ class ProgressBrowserTest {
 
     browser.awaitText(".detail", "a.jsonl:2");
     assertThat(browser.texts(".detail code")).containsExactly("{\"set\":{\"x\":true}}");
+  }
+
+  @Test
+  void aHoldNamesItsMessageOnThePageAndInTheProofs() throws IOException {
+    Team team = team("held");
+    Files.writeString(
+        folder.resolve("held.toml"), "[two]\nquery = 'possibly count(p.x for p in procs) > 1'\n");
+    Path run = Files.createDirectory(folder.resolve("late"));
+    Files.writeString(
+        run.resolve("a.jsonl"),
+        """
+        {"init":{"x":true}}
+        {"ts":12,"recv":["m915"],"set":{"x":false}}
+        """);
+    Files.writeString(
+        run.resolve("b.jsonl"),
+        """
+        {"ts":10,"send":[{"id":"m915","to":"a"}]}
+        {"ts":51,"set":{"x":true}}
+        """);
+
+    assertThat(team.submit("b", "", run, "--json", "--proofs").out()).contains("\"id\":\"m915\"");
+    open("runs/late/checks/held/two", Role.READ);
+    browser.awaitText(".diagnosis", "hold \"m915\", a message from b to a (a.jsonl:2), for 40");
   }
 
   @Test

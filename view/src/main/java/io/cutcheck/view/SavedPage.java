@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.Checker;
+import io.cutcheck.check.MessageIds;
 import io.cutcheck.check.diagnosis.Diagnoser;
 import io.cutcheck.check.diagnosis.Diagnosis;
 import io.cutcheck.query.Outcome;
@@ -232,7 +233,7 @@ public final class SavedPage {
     }
     try {
       Trace trace = Traces.read(kept.logs().get(), limits);
-      Checker checker = new Checker(trace);
+      Checker checker = new Checker(trace, MessageIds.in(kept.logs().get(), limits));
       Diagnoser diagnoser = new Diagnoser(trace, checker, CheckOptions.DEFAULT);
       // Witnesses first, since they say the most.
       for (Status status : List.of(Status.HELD, Status.AVOIDABLE, Status.NEVER_HELD)) {

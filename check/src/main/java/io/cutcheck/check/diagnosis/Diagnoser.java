@@ -116,7 +116,7 @@ public final class Diagnoser {
       throw e;
     } catch (RuntimeException | Error e) {
       // Advice must not cost a verdict. What was cached on the way may be half made.
-      checker = new Checker(trace);
+      checker = checker.afresh();
       evaluator = new JoinChecker(new Run(trace));
       return Diagnosis.saying(
           List.of(
@@ -164,9 +164,7 @@ public final class Diagnoser {
         && !question.query().judgesSchedules()
         && witness.isPresent()) {
       checker
-          .explainer(question, options.safePoint())
-          .holdsFor(witness.get().cut())
-          .inWords()
+          .holdsInWords(question, witness.get().cut(), options.safePoint())
           .ifPresent(sentences::add);
     }
     if (withMargin && BeforePolarity.mayMake(question.query().predicate(), true)) {

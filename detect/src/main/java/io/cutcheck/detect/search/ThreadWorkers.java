@@ -25,6 +25,11 @@ final class ThreadWorkers implements Workers {
   }
 
   @Override
+  public int ownThreads() {
+    return pool.getMaximumPoolSize();
+  }
+
+  @Override
   public WorkerSession openSession(Task task) {
     return new WorkerSession() {
       private volatile boolean closed;

@@ -55,4 +55,9 @@ public interface Workers {
       }
     };
   }
+
+  /** How many threads of this machine a question may use as it likes. */
+  default int ownThreads() {
+    return 1;
+  }
 }

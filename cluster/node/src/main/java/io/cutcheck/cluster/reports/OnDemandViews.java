@@ -121,7 +121,7 @@ public final class OnDemandViews {
               List.of(question),
               clientGone,
               trace ->
-                  new Diagnoser(trace, new Checker(trace), work.options())
+                  new Diagnoser(trace, work.checker(run, trace), work.options())
                       .diagnose(question.asDecidedEarlier(), verdict, withMargin));
       diagnoses.put(key, diagnosis);
     }

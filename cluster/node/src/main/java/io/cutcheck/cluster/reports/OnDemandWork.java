@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.reports;
 
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
+import io.cutcheck.check.MessageIds;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
@@ -13,6 +15,7 @@ import io.cutcheck.cluster.scheduling.TimeLimits;
 import io.cutcheck.cluster.scheduling.WorkClass;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.query.Question;
+import io.cutcheck.trace.LogLines;
 import io.cutcheck.trace.Trace;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,6 +47,17 @@ public record OnDemandWork(
   /** The options for checking within {@link #call}. */
   CheckOptions options() {
     return usualOptions.withSafePoint(WorkerThread.SAFE_POINT);
+  }
+
+  /** A checker for use within {@link #call}, which can read the run's logs again. */
+  Checker checker(RunRow run, Trace trace) {
+    return new Checker(
+        trace,
+        new MessageIds(
+            (process, event) ->
+                loader.read(
+                    run,
+                    logs -> LogLines.read(logs, TraceLoader.ADMITTED, process, event, event))));
   }
 
   <T> T call(RunRow run, BooleanSupplier clientGone, TraceReader<T> reader)

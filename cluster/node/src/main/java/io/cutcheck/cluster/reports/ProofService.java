@@ -49,7 +49,7 @@ public record ProofService(SuiteCache suites, VerdictPublisher publisher, OnDema
         unproved.stream().map(asked::get).toList(),
         clientGone,
         trace -> {
-          var checker = new Checker(trace);
+          Checker checker = work.checker(run, trace);
           for (; !unproved.isEmpty(); unproved.remove()) {
             int at = unproved.element();
             String engine = check.findings().engine();
