@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
   private final NodeSettings settings;
   private final Coordination coordination;
   private final DiskWatchdog disk;
+  private final CpuWatchdog cpu;
   private final BackgroundTasks tasks;
   private final Peers peers;
   private final Migration migration;
@@ -126,6 +127,7 @@ public final class Node implements AutoCloseable {
       catalog = log.catalog();
       store = RunStore.open(settings.data(), settings.store(), bucket, catalog, peers, tasks);
       disk = new DiskWatchdog(settings.data().resolve("probe"), store, coordination::setMember);
+      cpu = new CpuWatchdog(peers, coordination, tasks);
       services =
           NodeServices.create(
               settings.jobs(),
@@ -176,7 +178,7 @@ public final class Node implements AutoCloseable {
     PeerRoutes.add(routes, log.endpoints());
     PeerRoutes.add(routes, migration.endpoints());
     PeerRoutes.add(routes, store.endpoints());
-    PeerRoutes.add(routes, List.of(coordinators.endpoint()));
+    PeerRoutes.add(routes, List.of(coordinators.endpoint(), cpu.endpoint()));
     PeerRoutes.add(routes, services.endpoints());
     TeamRoutes.addTo(routes, catalog, tasks.clock(), settings.place().credentials().isPresent());
     new DrainRoutes(
@@ -192,7 +194,7 @@ public final class Node implements AutoCloseable {
             coordination,
             services.jobs().queue()::workers,
             store::copies,
-            this::obstacle,
+            () -> obstacle().or(cpu::fault),
             this::status,
             backlog,
             metrics)
@@ -228,6 +230,7 @@ public final class Node implements AutoCloseable {
     services.jobs().leases().awaitHeard(TO_BE_HEARD);
     readiness.open();
     coordinators.start();
+    cpu.start();
     forgotten.start(peers);
     HookDispatcher.start(catalog, () -> log.status().leading(), settings.place().url(), tasks);
     coordination.onChange(membersChanged::release);

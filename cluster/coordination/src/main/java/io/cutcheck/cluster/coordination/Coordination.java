@@ -94,6 +94,13 @@ public final class Coordination implements Membership, AutoCloseable {
     watcher.setMember(member);
   }
 
+  /**
+   * Whether this node's ZooKeeper server gives a silent leader up after one second, and not two.
+   */
+  public void setImpatient(boolean impatient) {
+    server.ifPresent(embedded -> embedded.setImpatient(impatient));
+  }
+
   /** Leaves, and waits a moment for that to be recorded. */
   public void leave() throws InterruptedException {
     setMember(false);
@@ -192,13 +199,21 @@ public final class Coordination implements Membership, AutoCloseable {
    * @param timeout how long it outlives its last sign of life, if the servers allow that
    */
   public ZooKeeper newSession(Duration timeout, Watcher events) throws IOException {
+    return session(timeout, events, 0, PersistentSession.noPassword());
+  }
+
+  /** The same, but it takes over the session with this id and password, unless the id is zero. */
+  public ZooKeeper session(Duration timeout, Watcher events, long id, byte[] password)
+      throws IOException {
     return new PersistentSession(
         serverAddress().map(ServerAddress::toString).orElse(options.ensemble()),
         (int) timeout.toMillis(),
         events,
         clientConfig(options),
         this::crowd,
-        options.externalEnsemble());
+        options.externalEnsemble(),
+        id,
+        password);
   }
 
   /** The servers, whether they are the operator's own, and how they are reached. */
@@ -266,7 +281,9 @@ public final class Coordination implements Membership, AutoCloseable {
                             watcher,
                             clientConfig(options),
                             crowd,
-                            options.externalEnsemble())))
+                            options.externalEnsemble(),
+                            0,
+                            PersistentSession.noPassword())))
         .namespace(NAMESPACE)
         .defaultData(new byte[0])
         .dontUseContainerParents();

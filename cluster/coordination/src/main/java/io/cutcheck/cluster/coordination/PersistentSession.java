@@ -22,6 +22,8 @@ import org.apache.zookeeper.client.ZKClientConfig;
  */
 @SuppressWarnings("try") // ZooKeeper's own close() may be interrupted.
 final class PersistentSession extends ZooKeeper {
+  private static final int PASSWORD_BYTES = 16;
+
   private final ReconnectBackoff backoff;
 
   /** {@code crowd} tells how many nodes may be reconnecting too, or 0 if that is not known. */
@@ -31,17 +33,27 @@ final class PersistentSession extends ZooKeeper {
       Watcher watcher,
       ZKClientConfig config,
       IntSupplier crowd,
-      boolean external)
+      boolean external,
+      long id,
+      byte[] password)
       throws IOException {
     var servers = new StaticHostProvider(new ConnectStringParser(ensemble).getServerAddresses());
     var paced = new ReconnectBackoff(servers, crowd, timeoutMillis);
+
     var real = new CompletableFuture<Testable>();
     if (external) {
       paced.beforeReconnecting(() -> real.join().injectSessionExpiration());
+    } else {
+      paced.replaceClientsPause();
     }
     backoff = paced;
-    super(ensemble, timeoutMillis, withoutFarewell(watcher), false, paced, config);
+    super(ensemble, timeoutMillis, withoutFarewell(watcher), id, password, false, paced, config);
     real.complete(super.getTestable());
+  }
+
+  /** What a new session shows. */
+  static byte[] noPassword() {
+    return new byte[PASSWORD_BYTES];
   }
 
   /**

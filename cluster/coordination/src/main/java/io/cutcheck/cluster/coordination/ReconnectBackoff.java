@@ -14,9 +14,9 @@ import org.apache.zookeeper.client.HostProvider;
  * Decides how long ZooKeeper's client pauses before it tries the next server.
  *
  * <p>A client that still has a session hurries: it leaves out ZooKeeper's pause after each round,
- * and keeps only the random one of up to a second. A client without one waits longer the larger the
- * cluster is, so that servers which are starting see the same few attempts a second from any number
- * of nodes.
+ * and keeps only the random one of up to a second, and on a keeper at first not even that. A client
+ * without one waits longer the larger the cluster is, so that servers which are starting see the
+ * same few attempts a second from any number of nodes.
  *
  * <p>A client with a session also passes over servers that do not answer at once, unless none does.
  * An attempt on a leader that is frozen, or whose machine has died, would cost a third of the
@@ -29,6 +29,8 @@ final class ReconnectBackoff implements HostProvider {
   private static final int MILLIS_A_NODE = 8;
   private static final int MILLIS_A_FAILURE = 250;
   private static final int LONGEST_MILLIS = 8000;
+  private static final int HURRIED_MILLIS = 150;
+  private static final int MOST_HURRIED = 20;
   private static final int PROBE_MILLIS = 250;
   private static final int LONE_SERVERS_ATTEMPT_MILLIS = 2000;
 
@@ -44,8 +46,10 @@ final class ReconnectBackoff implements HostProvider {
   private final CountDownLatch ended = new CountDownLatch(1);
   private InetSocketAddress last;
   private int failures;
+  private int hurried;
   private volatile boolean hasSession;
   private Runnable beforeReconnecting = () -> {};
+  private boolean replacesPause;
 
   ReconnectBackoff(HostProvider servers, IntSupplier crowd, int sessionMillis) {
     this.servers = servers;
@@ -58,19 +62,29 @@ final class ReconnectBackoff implements HostProvider {
     beforeReconnecting = step;
   }
 
+  /** For a real client, whose own pause an interrupt ends. Every write waits while it pauses. */
+  void replaceClientsPause() {
+    replacesPause = true;
+  }
+
   @Override
   public InetSocketAddress next(long restMillis) {
     if (hasSession) {
       beforeReconnecting.run();
     }
     int nodes = crowd.getAsInt();
+    boolean hurries = replacesPause && hasSession && nodes == 1 && hurried++ < MOST_HURRIED;
     long longest = hasSession ? longestPauseInSession(nodes) : longestPause(failures++, nodes);
+    longest = hurries ? HURRIED_MILLIS : longest;
     try {
       ended.await(ThreadLocalRandom.current().nextLong(1 + longest), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     last = hasSession ? nextLively() : servers.next(0);
+    if (hurries) {
+      Thread.currentThread().interrupt();
+    }
     return last;
   }
 
@@ -135,6 +149,7 @@ final class ReconnectBackoff implements HostProvider {
   @Override
   public void onConnected() {
     hasSession = true;
+    hurried = 0;
     servers.onConnected();
   }
 

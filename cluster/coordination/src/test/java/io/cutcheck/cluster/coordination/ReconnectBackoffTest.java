@@ -62,7 +62,14 @@ class ReconnectBackoffTest {
       String address = HERE.getHostAddress() + ":" + mute.getLocalPort();
       try (var _ =
               new PersistentSession(
-                  address, 120_000, _ -> {}, new ZKClientConfig(), () -> 1, false);
+                  address,
+                  120_000,
+                  _ -> {},
+                  new ZKClientConfig(),
+                  () -> 1,
+                  false,
+                  0,
+                  PersistentSession.noPassword());
           var first = mute.accept();
           var second = mute.accept()) {
         assertThat(second.getPort()).isNotEqualTo(first.getPort());

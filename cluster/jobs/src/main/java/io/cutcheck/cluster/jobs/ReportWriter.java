@@ -29,7 +29,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class ReportWriter {
   private static final GroupCommit.Size GROUP =
-      new GroupCommit.Size(Pack.MOST_PARTS, Pack.ENOUGH_BYTES, Duration.ofSeconds(1));
+      new GroupCommit.Size(Pack.MOST_PARTS, Pack.ENOUGH_BYTES, Duration.ofMillis(400));
 
   /** What became of a report, and the file that it was put in. */
   record Written(Publish.Outcome outcome, StoredFile file) {}

@@ -163,7 +163,7 @@ public final class CatalogService implements AutoCloseable {
             : DiskArchive.open(folder, peers, tasks);
     var around =
         new Surroundings(
-            timeout -> ZooKeeperSession.open(coordination::newSession, timeout, tasks.clock()),
+            timeout -> ZooKeeperSession.open(coordination::session, timeout, tasks.clock()),
             new RocksStore(data.resolve("rows"), tasks.nativeThreads()),
             archive,
             coordination.options().externalEnsemble(),

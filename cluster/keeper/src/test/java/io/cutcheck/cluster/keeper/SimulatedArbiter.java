@@ -209,6 +209,18 @@ final class SimulatedArbiter {
     }
 
     @Override
+    public void depose(String name) throws IOException, InterruptedException {
+      call(
+          () -> {
+            if (leader != null && leader.node.id().equals(name)) {
+              leader.expire();
+            }
+            return true;
+          },
+          false);
+    }
+
+    @Override
     public boolean takeSeat(String name) throws IOException, InterruptedException {
       return call(
           () -> {

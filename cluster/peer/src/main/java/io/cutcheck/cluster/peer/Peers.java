@@ -209,6 +209,11 @@ public final class Peers {
     return trusted;
   }
 
+  /** Makes it the last choice for a few seconds. */
+  public void distrust(Member peer) {
+    failedAtNanos.put(peer.id(), clock.nanoTime());
+  }
+
   /** Whether no call to it has just gone unanswered. */
   public boolean trusts(String node) {
     Long failed = failedAtNanos.get(node);
@@ -320,7 +325,14 @@ public final class Peers {
     tasks.once(
         "a knock",
         () -> {
-          call(peer, KNOCK, new byte[0], KNOCK_SILENCE, _ -> null);
+          try {
+            call(peer, KNOCK, new byte[0], KNOCK_SILENCE, _ -> null);
+          } catch (Unavailable e) {
+            if (e.getCause() instanceof ConnectException) {
+              silent.add(peer.id()); // Its port is closed, so there is nothing to wait for.
+            }
+            throw e;
+          }
           silent.remove(peer.id());
           if (clock.hasElapsed(SLOW_KNOCK, start)) {
             slowAtNanos.put(peer.id(), clock.nanoTime());

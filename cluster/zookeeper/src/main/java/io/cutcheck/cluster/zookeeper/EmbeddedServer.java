@@ -65,6 +65,7 @@ public final class EmbeddedServer implements AutoCloseable {
   private final Thread announcer =
       Thread.ofPlatform().name("zookeeper-announcer").daemon().unstarted(this::announce);
   private final long started = System.nanoTime();
+  private volatile boolean impatient;
   private volatile Supplier<ServerStatus> status = () -> null;
 
   /** As the ensemble spells it, which may not be as the flags do. */
@@ -170,6 +171,11 @@ public final class EmbeddedServer implements AutoCloseable {
 
   public boolean isLeader() {
     return status().filter(s -> s.phase() == Phase.LEADING).isPresent();
+  }
+
+  /** Whether a silent leader is given up in half the usual time. */
+  public void setImpatient(boolean value) {
+    impatient = value;
   }
 
   private Optional<ServerStatus> status() {
@@ -418,6 +424,7 @@ public final class EmbeddedServer implements AutoCloseable {
       throws IOException, InterruptedException {
     int pollsWithoutQuorum = 0;
     for (int polls = 1; peer.isAlive() && disk.failure().isEmpty(); polls++) {
+      peer.setImpatient(impatient);
       ServerStatus now = peer.status();
       if (!now.committed().has(self)) {
         throw new IOException("another node has taken its place");

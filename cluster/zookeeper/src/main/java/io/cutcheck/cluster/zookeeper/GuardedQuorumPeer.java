@@ -3,6 +3,8 @@ package io.cutcheck.cluster.zookeeper;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -28,11 +30,14 @@ import org.slf4j.LoggerFactory;
 final class GuardedQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
 
+  private static final Duration SETTLED_AFTER = Duration.ofMinutes(1);
+
   private final DataDirectory disk;
   private final StatusProtocol statuses;
   private final Ensemble founders;
   private volatile RecoveryCheck check;
   private volatile boolean wantsSnapshot;
+  private volatile long broadcastAtNanos;
 
   /**
    * Whether this leader is known to lack no committed write. Only the peer's own thread uses it.
@@ -182,6 +187,21 @@ final class GuardedQuorumPeer extends QuorumPeer {
     return super.makeFollower(log);
   }
 
+  /** Not within a minute of an election, so that a wrong guess is not repeated. */
+  void setImpatient(boolean impatient) {
+    if (getZabState() == ZabState.BROADCAST
+        && follower instanceof Follower following
+        && following.getSocket() instanceof Socket toLeader) {
+      boolean isSettled = System.nanoTime() - broadcastAtNanos > SETTLED_AFTER.toNanos();
+      int usual = ServerTuning.LEADERS_SILENCE_TICKS * getTickTime();
+      try {
+        toLeader.setSoTimeout(impatient && isSettled ? usual / 2 : usual);
+      } catch (SocketException closed) {
+        LOG.debug("an election has begun", closed);
+      }
+    }
+  }
+
   private boolean mostAreCurrent() {
     ServerStatus own = status();
     try {
@@ -227,6 +247,7 @@ final class GuardedQuorumPeer extends QuorumPeer {
       doubted.ifPresent(SessionEnder::end);
       HistoryWriter.mark(getActiveServer(), Duration.ofMillis(getTickTime()));
     }
+    broadcastAtNanos = System.nanoTime();
     super.setZabState(state);
   }
 

@@ -73,6 +73,16 @@ public final class Follower implements KeeperRole {
     return cutOff;
   }
 
+  /**
+   * Returns once the leader can't be reached, or has left a call waiting so long. False at the end.
+   */
+  boolean awaitTrouble(Duration overdue) throws InterruptedException {
+    while (!ended && !cutOff && !leader.hasOwedFor(overdue)) {
+      context.clock().sleep(overdue);
+    }
+    return !ended;
+  }
+
   /** Returns once it changes the rows no more. */
   void end() throws InterruptedException {
     ended = true;

@@ -128,7 +128,11 @@ public final class KeeperElection {
         become(NO_LEADER); // An earlier session of this node has yet to expire.
       } else if (!(role instanceof Follower known && known.leader().node().equals(leader.get()))) {
         become(NO_LEADER);
-        become(new Follower(leader.get(), context, changed));
+        var follower = new Follower(leader.get(), context, changed);
+        become(follower);
+        context
+            .tasks()
+            .once("watching the leader", () -> SilentLeaderCheck.watch(follower, in, context));
         hasJustLed = false;
       }
       in.awaitChange(WHILE_NOTHING_CHANGES);

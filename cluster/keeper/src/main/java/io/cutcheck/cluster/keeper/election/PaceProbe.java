@@ -15,9 +15,9 @@ import java.util.concurrent.Future;
  */
 final class PaceProbe {
   /** What a keeper gets that fails, or takes longer. */
-  static final Duration LIMIT = Duration.ofMillis(1200);
+  static final Duration LIMIT = Duration.ofMillis(600);
 
-  private static final int NAPS = 100;
+  private static final int NAPS = 50;
   private static final Duration NAP = Duration.ofMillis(1);
 
   private final LogContext context;

@@ -26,7 +26,7 @@ final class SlowLeaderCheck {
   static final Duration REST = Duration.ofMinutes(10);
 
   private static final Duration LONG_BLOCK = Duration.ofMillis(200);
-  private static final Duration SLOW_PROBE = Duration.ofSeconds(1);
+  private static final Duration SLOW_PROBE = Duration.ofMillis(500);
   private static final Duration AFTER_ACQUITTAL = Duration.ofSeconds(2);
   private static final int TIMES_QUICKER = 3;
   private static final int ROUNDS = 2;

@@ -37,6 +37,12 @@ public interface Arbiter {
     /** Whether this session now owns {@code /leader}. It then does until it ends. */
     boolean lead(String node) throws IOException, InterruptedException;
 
+    /**
+     * Ends the session that owns {@code /leader}, if it is that node's, just as its timeout would.
+     * So a wrong guess costs a change of leader and nothing else. It may fail in silence.
+     */
+    void depose(String node) throws IOException, InterruptedException;
+
     /** Whether this session now owns one of the seats. */
     boolean takeSeat(String node) throws IOException, InterruptedException;
 

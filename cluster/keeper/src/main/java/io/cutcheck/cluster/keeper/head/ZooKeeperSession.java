@@ -26,15 +26,26 @@ public final class ZooKeeperSession implements Arbiter.Session {
   private static final String HEAD = ROOT + "/head";
   private static final String BARRIER = ROOT + "/barrier";
   private static final String LEADER = ROOT + "/leader";
+
+  /** The password of the leader's session, with which another keeper can end that. */
+  private static final String LEADERS_KEY = ROOT + "/leaders-key";
+
   private static final List<String> SEATS =
       IntStream.rangeClosed(1, Arbiter.SEATS)
           .mapToObj(number -> ROOT + "/keeper-" + number)
           .toList();
   private static final Duration AFTER_LOST_CONNECTION = Duration.ofMillis(20);
 
+  /** A session that was taken over and could not be closed ends after this. */
+  private static final Duration TAKEN_OVER = Duration.ofSeconds(1);
+
   /** Makes a client that knows the servers and the credentials. */
   public interface Connector {
-    ZooKeeper connect(Duration timeout, Watcher watcher) throws IOException;
+    /**
+     * @param id with the password, that of the session to take over; or zero for a new one
+     */
+    ZooKeeper connect(Duration timeout, Watcher watcher, long id, byte[] password)
+        throws IOException;
   }
 
   private interface Call<T> {
@@ -42,6 +53,7 @@ public final class ZooKeeperSession implements Arbiter.Session {
   }
 
   private final Semaphore changes = new Semaphore(0);
+  private final Connector connector;
   private final ZooKeeper client;
   private final Clock clock;
   private final Duration patience;
@@ -49,7 +61,8 @@ public final class ZooKeeperSession implements Arbiter.Session {
 
   private ZooKeeperSession(Connector connector, Duration timeout, Clock clock) throws IOException {
     this.clock = clock;
-    client = connector.connect(timeout, _ -> changes.release());
+    this.connector = connector;
+    client = connector.connect(timeout, _ -> changes.release(), 0, new byte[16]);
     patience = timeout.multipliedBy(2);
   }
 
@@ -93,7 +106,33 @@ public final class ZooKeeperSession implements Arbiter.Session {
 
   @Override
   public boolean lead(String node) throws IOException, InterruptedException {
-    return call(() -> own(LEADER, node));
+    boolean leads = call(() -> own(LEADER, node));
+    if (leads) {
+      call(() -> create(LEADERS_KEY, client.getSessionPasswd(), CreateMode.EPHEMERAL));
+    }
+    return leads;
+  }
+
+  @Override
+  public void depose(String node) throws IOException, InterruptedException {
+    var key = new Stat();
+    var owner = new Stat();
+    byte[] password = call(() -> valueOf(LEADERS_KEY, key));
+    byte[] name = call(() -> valueOf(LEADER, owner));
+    if (password.length > 0
+        && key.getEphemeralOwner() == owner.getEphemeralOwner()
+        && node.equals(new String(name, UTF_8))) {
+      connector.connect(TAKEN_OVER, _ -> {}, key.getEphemeralOwner(), password).close();
+    }
+  }
+
+  /** Empty if there is no such znode. */
+  private byte[] valueOf(String path, Stat stat) throws KeeperException, InterruptedException {
+    try {
+      return client.getData(path, false, stat);
+    } catch (KeeperException.NoNodeException absent) {
+      return new byte[0];
+    }
   }
 
   @Override

@@ -3,12 +3,14 @@ package io.cutcheck.cluster.keeper.rpc;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.LogContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The node to which calls go for now. Once another is chosen, nobody goes on waiting for it. */
 public final class Upstream {
@@ -16,6 +18,8 @@ public final class Upstream {
   private final LogContext context;
   private final Set<Future<?>> underWay = Collections.synchronizedSet(new LinkedHashSet<>());
   private volatile boolean abandoned;
+  private final AtomicInteger owed = new AtomicInteger();
+  private volatile long owedSinceNanos;
 
   public Upstream(String node, LogContext context) {
     this.node = node;
@@ -32,6 +36,11 @@ public final class Upstream {
     }
     Future<A> answer = context.tasks().submit(() -> context.calls().call(node, call, question));
     underWay.add(answer);
+    // A long poll is meant to wait.
+    int owes = LogCall.FOLLOW.equals(call) ? 0 : 1;
+    if (owed.getAndAdd(owes) == 0) {
+      owedSinceNanos = context.clock().nanoTime();
+    }
     try {
       if (abandoned) {
         answer.cancel(true);
@@ -45,9 +54,16 @@ public final class Upstream {
         case Throwable other -> new Unavailable("the call to " + node + " failed: " + other, other);
       };
     } finally {
+      owedSinceNanos = context.clock().nanoTime();
+      owed.addAndGet(-owes);
       underWay.remove(answer);
       answer.cancel(true);
     }
+  }
+
+  /** Whether calls have waited so long, and none has ended meanwhile. */
+  public boolean hasOwedFor(Duration time) {
+    return owed.get() > 0 && context.clock().hasElapsed(time, owedSinceNanos);
   }
 
   public void abandon() {

@@ -11,11 +11,44 @@ import java.time.Duration;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ZooKeeperSessionTest {
+  @Test
+  void aDeposedLeaderCanNeitherReadNorWrite(@TempDir Path folder) throws Exception {
+    var server = new ZooKeeperServer(folder.toFile(), folder.toFile(), 30_000);
+    var port = ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 0);
+    port.startup(server);
+    ZooKeeperSession.Connector connector =
+        (timeout, watcher, id, password) ->
+            new ZooKeeper(
+                "127.0.0.1:" + port.getLocalPort(),
+                (int) timeout.toMillis(),
+                watcher,
+                id,
+                password);
+    try (var old = ZooKeeperSession.open(connector, Duration.ofMinutes(2), Clock.SYSTEM);
+        var next = ZooKeeperSession.open(connector, Duration.ofMinutes(2), Clock.SYSTEM)) {
+      next.depose("a");
+      assertThat(old.lead("a")).isTrue();
+      next.depose("c");
+      assertThat(next.lead("b")).isFalse();
+
+      next.depose("a");
+
+      assertThat(next.lead("b")).isTrue();
+      assertThatThrownBy(old::prove).isInstanceOf(Unavailable.class);
+      assertThatThrownBy(() -> old.replaceHead(Arbiter.Versioned.ABSENT, new byte[] {1}))
+          .isInstanceOf(Unavailable.class);
+      assertThat(next.head().value()).isEmpty();
+    } finally {
+      port.shutdown();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {Integer.MAX_VALUE, -2})
   void theHeadIsReplacedThoughItsVersionWrapsAround(int version, @TempDir Path folder)
@@ -25,9 +58,13 @@ class ZooKeeperSessionTest {
     port.startup(server);
     try (var session =
         ZooKeeperSession.open(
-            (timeout, watcher) ->
+            (timeout, watcher, id, password) ->
                 new ZooKeeper(
-                    "127.0.0.1:" + port.getLocalPort(), (int) timeout.toMillis(), watcher),
+                    "127.0.0.1:" + port.getLocalPort(),
+                    (int) timeout.toMillis(),
+                    watcher,
+                    id,
+                    password),
             Duration.ofMinutes(2),
             Clock.SYSTEM)) {
       session.replaceHead(Arbiter.Versioned.ABSENT, new byte[] {0});
