@@ -141,6 +141,12 @@ public final class RandomNestedQueries {
             random.of("sent", "inflight", "received"));
   }
 
+  /** Two past states that a value links, and a third that only inequalities tie to them. */
+  public String threePasts() {
+    return "any(%s == %s and %s and any(%s %s %s and seq(c) >= seq(b) for c in history(q)) for a in events for q in procs for b in history(q))"
+        .formatted(value("a"), value("b"), rare("a", "b"), value("c"), relation(), value("a"));
+  }
+
   /** Many cases beside a few long ranges, of which only short stretches can match. */
   public String deadline() {
     String[] first =

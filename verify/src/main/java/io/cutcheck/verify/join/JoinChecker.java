@@ -173,7 +173,8 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
       boolean lacksTuples =
           Stream.concat(
                   block.conjuncts().stream().flatMap(it -> countedTuples(it).stream()),
-                  firstPair(block, plan).stream())
+                  Stream.concat(
+                      firstPair(block, plan).stream(), withoutLooseHistory(block).stream()))
               .anyMatch(
                   tuples -> expander.of(tuples).stream().map(join).allMatch(Optional::isEmpty));
       Optional<int[]> cut = lacksTuples ? Optional.empty() : join.apply(block);
@@ -182,6 +183,32 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Of three or more past states, one that no value links to the others would only multiply their
+   * open cases.
+   */
+  private static Optional<Block> withoutLooseHistory(Block block) {
+    List<Name> past =
+        Lists.filter(block.names(), it -> it instanceof Name.States s && !s.isCurrent());
+    return past.stream()
+        .filter(
+            name -> past.size() > 2 && Lists.none(block.conjuncts(), it -> linksByValue(it, name)))
+        .findFirst()
+        .map(
+            name ->
+                new Block(
+                    Lists.filter(block.names(), it -> !it.equals(name)),
+                    Lists.filter(block.conjuncts(), it -> !it.names().contains(name))));
+  }
+
+  private static boolean linksByValue(JoinFormula conjunct, Name name) {
+    return conjunct instanceof JoinFormula.Operation it
+        && it.operator() == JoinFormula.Operator.EQUAL
+        && it.names().size() > 1
+        && it.names().contains(name)
+        && !Lists.all(it.operands(), JoinFormula.Position.class::isInstance);
   }
 
   /** Of three or more processes, the first two, if an equality links them. They may never meet. */

@@ -71,7 +71,10 @@ abstract class LoopNest {
 
   private Evaluator evaluatorOf(Aggregate aggregate, JoinPlan plan) {
     return RankedMembers.of(compiler, aggregate)
-        .orElseGet(() -> new AggregateEvaluator(context, plan, aggregate));
+        .orElseGet(
+            () ->
+                RememberedExtreme.around(
+                    new AggregateEvaluator(context, plan, aggregate), aggregate, compiler));
   }
 
   private static int expense(JoinFormula conjunct) {

@@ -174,6 +174,19 @@ class JoinCheckerTest {
   }
 
   @Test
+  void remembersExtremesOfHistories() {
+    forShape(
+        RUNS / 4,
+        seed -> RandomRuns.withHistory(seed, 2, 24),
+        RandomNestedQueries::extremeOfHistories);
+  }
+
+  @Test
+  void triesTwoPastStatesBeforeThree() {
+    forShape(RUNS / 4, RandomRuns::withHistory, RandomNestedQueries::threePasts);
+  }
+
+  @Test
   void followsHandovers() {
     forShape(RUNS / 2, seed -> RandomRuns.withHistory(seed, 2, 30), RandomNestedQueries::exclusion);
   }
