@@ -177,7 +177,7 @@ class JoinCheckerTest {
   void remembersExtremesOfHistories() {
     forShape(
         RUNS / 4,
-        seed -> RandomRuns.withHistory(seed, 2, 24),
+        seed -> RandomRuns.withHistory(seed, 2, 90),
         RandomNestedQueries::extremeOfHistories);
   }
 

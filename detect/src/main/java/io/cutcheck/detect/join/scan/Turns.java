@@ -14,6 +14,13 @@ import java.util.function.IntPredicate;
  */
 final class Turns {
   private static final int LARGEST_TURN = 12;
+
+  /**
+   * It stops once more than one in so many rows, and a few more, have overlapped the turn before.
+   */
+  private static final int ROWS_PER_OVERLAP = 16;
+
+  private static final int FEW_OVERLAPS = 256;
   private static final int STEPS_PER_ROW = 12;
   private static final int STEPS_PER_PAIR = 8;
 
@@ -28,6 +35,7 @@ final class Turns {
   private final IntArrayList starts = new IntArrayList();
 
   private int count;
+  private long overlaps;
 
   /** Only the wanted buckets are divided. */
   Turns(Table table, HashIndex index, IntPredicate isWanted) {
@@ -41,7 +49,10 @@ final class Turns {
     this.ofRow = new int[table.size()];
     Arrays.setAll(ofRow, index::bucketOf);
     this.count = index.bucketCount();
-    for (int bucket = 0; bucket < index.bucketCount(); bucket++) {
+    for (int bucket = 0;
+        bucket < index.bucketCount()
+            && overlaps <= FEW_OVERLAPS + index.start(bucket) / ROWS_PER_OVERLAP;
+        bucket++) {
       if (isWanted.test(bucket) && divide(index.start(bucket), index.start(bucket + 1))) {
         number(index.start(bucket + 1));
       }
@@ -74,6 +85,7 @@ final class Turns {
       int first = place;
       while (!starts.isEmpty() && !haveLeft(starts.topInt(), first, rows[place])) {
         first = starts.popInt();
+        overlaps++;
       }
       if (place - first >= LARGEST_TURN) {
         return false;
