@@ -47,16 +47,16 @@ public final class LogPositionFile {
 
   /** A damaged file counts as none, like that of a node with a new disk. */
   public static LogPositionFile open(Path file, BackgroundTasks tasks) throws IOException {
-    var sightings = new LogPositionFile(file, Files.exists(file) ? read(file) : null);
-    sightings.recall();
+    var positions = new LogPositionFile(file, Files.exists(file) ? read(file) : null);
+    positions.recall();
     tasks.repeat(
         "syncing the newest position",
         Duration.ZERO,
         () -> {
-          tasks.clock().await(SYNC_EVERY, sightings.ofNewCluster::tryAcquire);
-          sightings.sync();
+          tasks.clock().await(SYNC_EVERY, positions.ofNewCluster::tryAcquire);
+          positions.sync();
         });
-    return sightings;
+    return positions;
   }
 
   public Optional<LogPosition> newest() {

@@ -222,7 +222,9 @@ class BucketArchiveTest {
         });
   }
 
-  /** Only the loss of the very last block can't be seen here. Nodes' sightings are for that. */
+  /**
+   * Only the loss of the very last block can't be seen here. Nodes' knownPositions are for that.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void afterDamageToAnyObjectARebuildFindsAllOrSaysThatItMayNot(boolean deletes) {

@@ -378,7 +378,7 @@ class DiskRecoveryTest {
   }
 
   @Test
-  void aSightingOutlastsARestartAndADamagedOneIsNone() {
+  void aPositionOutlastsARestartAndADamagedOneIsNone() {
     playMany(
         1,
         cluster -> {

@@ -120,7 +120,7 @@ public final class CatalogService implements AutoCloseable {
     keeper.addTo(calls);
     KeeperRows.serve(context);
     heard = new HeardPosition(LogPositionFile.open(data.resolve("heard"), tasks), level);
-    calls.serve(LogCall.SIGHTINGS, _ -> sightings(around.marks()));
+    calls.serve(LogCall.KNOWN_POSITIONS, _ -> knownPositions(around.marks()));
     keepers = new KeeperSelector(context, () -> election.role().obstacle() == null);
     poller = new WatchPoller(context, keepers, heard);
     archiveCheck = new ArchiveCheck(around.archive(), keepers, heard, poller, shared);
@@ -366,9 +366,9 @@ public final class CatalogService implements AutoCloseable {
     context.offers().fetch(client.call(LogCall.BACKUP, heard.caller()), in -> in.transferTo(out));
   }
 
-  private LogCall.Sightings sightings(StoreMarks marks) throws IOException {
+  private LogCall.KnownPositions knownPositions(StoreMarks marks) throws IOException {
     Stream<LogPosition> own = Stream.of(heard.caller().heard(), context.keeper().heard());
-    return new LogCall.Sightings(own.filter(Objects::nonNull).toList(), marks.storeIds());
+    return new LogCall.KnownPositions(own.filter(Objects::nonNull).toList(), marks.storeIds());
   }
 
   /** The caller closes the tasks. */

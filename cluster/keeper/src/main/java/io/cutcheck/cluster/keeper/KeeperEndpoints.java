@@ -118,7 +118,8 @@ final class KeeperEndpoints {
     if (read.query() == null) {
       return new LogCall.Result(at, null);
     }
-    return view(at, view -> new LogCall.Result(view.sighting(at), read.query().read(view.rows())));
+    return view(
+        at, view -> new LogCall.Result(view.logPosition(at), read.query().read(view.rows())));
   }
 
   private <T> T view(LogPosition reached, CatalogReplica.Reading<T> reading)

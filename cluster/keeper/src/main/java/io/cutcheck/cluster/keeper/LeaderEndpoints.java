@@ -96,7 +96,7 @@ final class LeaderEndpoints {
           if (leader.obstacle() instanceof NotServing why) {
             throw why;
           }
-          return new LogCall.Result(view.sighting(), null);
+          return new LogCall.Result(view.logPosition(), null);
         });
   }
 

@@ -97,8 +97,8 @@ public record LogContext(
   }
 
   /** What the members that answer have heard of, or have in their rows. */
-  public Map<String, LogCall.Sightings> sightings() throws InterruptedException {
+  public Map<String, LogCall.KnownPositions> knownPositions() throws InterruptedException {
     List<String> members = peers.all().stream().map(Member::id).toList();
-    return ask(members, LogCall.SIGHTINGS, keeper());
+    return ask(members, LogCall.KNOWN_POSITIONS, keeper());
   }
 }

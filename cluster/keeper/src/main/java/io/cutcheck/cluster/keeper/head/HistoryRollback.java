@@ -42,7 +42,7 @@ public final class HistoryRollback extends IOException {
 
   /** The first thing that these nodes know and the rows don't account for. */
   public static Optional<HistoryRollback> among(
-      Map<String, LogCall.Sightings> shown, CatalogView view) {
+      Map<String, LogCall.KnownPositions> shown, CatalogView view) {
     return shown.entrySet().stream()
         .flatMap(node -> shownBy(node.getKey(), node.getValue().all(), view).stream())
         .findFirst();

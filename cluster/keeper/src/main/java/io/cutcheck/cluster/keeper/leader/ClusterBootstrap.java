@@ -213,7 +213,8 @@ final class ClusterBootstrap {
 
   private void requireBlank(List<Member> asked) throws IOException, InterruptedException {
     var shown =
-        context.ask(asked.stream().map(Member::id).toList(), LogCall.SIGHTINGS, context.keeper());
+        context.ask(
+            asked.stream().map(Member::id).toList(), LogCall.KNOWN_POSITIONS, context.keeper());
     if (HistoryRollback.among(shown, CatalogView.BLANK).orElse(null)
         instanceof HistoryRollback evidence) {
       throw evidence;

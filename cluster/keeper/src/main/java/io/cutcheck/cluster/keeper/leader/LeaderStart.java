@@ -108,7 +108,7 @@ final class LeaderStart {
       replica.apply(head);
     }
     if (!headIsNewest) {
-      requireAllSightings();
+      requireAllKnownPositions();
     }
     headIsNewest = true;
     open();
@@ -140,14 +140,14 @@ final class LeaderStart {
 
   private List<String> holdersUnaware(LogBlock head) throws IOException, InterruptedException {
     List<String> holders = context.archive().presentHolders(head);
-    var shown = context.ask(holders, LogCall.SIGHTINGS, context.keeper());
+    var shown = context.ask(holders, LogCall.KNOWN_POSITIONS, context.keeper());
     return holders.stream()
         .filter(node -> !shown.containsKey(node) || !shown.get(node).remembers(head.id().cluster()))
         .toList();
   }
 
-  private void requireAllSightings() throws IOException, InterruptedException {
-    Map<String, LogCall.Sightings> shown = context.sightings();
+  private void requireAllKnownPositions() throws IOException, InterruptedException {
+    Map<String, LogCall.KnownPositions> shown = context.knownPositions();
     if (context.replica().read(view -> HistoryRollback.among(shown, view)).orElse(null)
         instanceof HistoryRollback evidence) {
       throw evidence;

@@ -26,7 +26,7 @@ public final class BackupSummary {
   }
 
   LogPosition moment() {
-    return outline.sighting();
+    return outline.logPosition();
   }
 
   public LogCall.BackupOwner owner() {

@@ -13,7 +13,7 @@ import java.util.TreeSet;
  */
 public record ForeignStores(List<String> nodes, List<String> ids) {
   /** The store id is that of the catalog at hand, and empty for a blank one. */
-  public static ForeignStores among(Map<String, LogCall.Sightings> shown, String storeId) {
+  public static ForeignStores among(Map<String, LogCall.KnownPositions> shown, String storeId) {
     var nodes = new TreeSet<String>();
     var ids = new TreeSet<String>();
     shown.forEach(
@@ -28,7 +28,7 @@ public record ForeignStores(List<String> nodes, List<String> ids) {
     return new ForeignStores(List.copyOf(nodes), List.copyOf(ids));
   }
 
-  static boolean anyHas(Map<String, LogCall.Sightings> shown, String storeId) {
+  static boolean anyHas(Map<String, LogCall.KnownPositions> shown, String storeId) {
     return shown.values().stream().anyMatch(its -> its.storeIds().contains(storeId));
   }
 

@@ -44,7 +44,7 @@ final class RebuildSource {
   private final LogContext context;
   private final LogBlock head;
   private final LongestChain chain;
-  private final Map<String, LogCall.Sightings> sightings;
+  private final Map<String, LogCall.KnownPositions> knownPositions;
   private final List<String> doubts;
   private final Map<BlockId, LogPosition> restoreByBase = new HashMap<>();
 
@@ -56,7 +56,7 @@ final class RebuildSource {
     this.context = context;
     this.head = head;
     chain = context.archive().survey(cluster);
-    sightings = context.sightings();
+    knownPositions = context.knownPositions();
     doubts = new ArrayList<>(chain.doubts());
   }
 
@@ -90,13 +90,13 @@ final class RebuildSource {
   }
 
   boolean hasRunsOf(Rows rows) {
-    return ForeignStores.anyHas(sightings, Terms.read(rows).storeId());
+    return ForeignStores.anyHas(knownPositions, Terms.read(rows).storeId());
   }
 
   /** Those that ZooKeeper, a node or an archive knows of. */
   List<Long> clustersOtherThan(long cluster) {
     Stream<Long> heard =
-        sightings.values().stream()
+        knownPositions.values().stream()
             .flatMap(shown -> shown.all().stream())
             .map(LogPosition::cluster);
     return Stream.of(
@@ -107,7 +107,7 @@ final class RebuildSource {
   }
 
   ForeignStores foreignStores(Rows rows) {
-    return ForeignStores.among(sightings, Terms.read(rows).storeId());
+    return ForeignStores.among(knownPositions, Terms.read(rows).storeId());
   }
 
   /** Where this node keeps files, as {@link Terms} say it. */
@@ -207,18 +207,19 @@ final class RebuildSource {
   void requireNoOtherRestore(DraftRows rows, String origin)
       throws IOException, InterruptedException {
     // A crash may have taken a keeper's rows back to just before the block that marks the force.
-    LogPosition own = rows.view(view -> view.forced() == null ? view.sighting() : view.forced());
+    LogPosition own = rows.view(view -> view.forced() == null ? view.logPosition() : view.forced());
     if (own == null) {
       return;
     }
-    var forced = context.ask(List.copyOf(sightings.keySet()), LogCall.FORCED, context.keeper());
+    var forced =
+        context.ask(List.copyOf(knownPositions.keySet()), LogCall.FORCED, context.keeper());
     Map<String, LogPosition> held = restoresHeldBefore(own, rows);
     var others = new ArrayList<String>();
     var these = new ArrayList<String>();
-    for (String node : sightings.keySet()) {
+    for (String node : knownPositions.keySet()) {
       if (rows.view(view -> view.hasSkipped(forced.get(node)) || view.hasSkipped(held.get(node)))) {
         others.add(node);
-      } else if (sightings.get(node).hasReached(own)) {
+      } else if (knownPositions.get(node).hasReached(own)) {
         these.add(node);
       }
     }
@@ -234,7 +235,9 @@ final class RebuildSource {
   private Map<String, LogPosition> restoresHeldBefore(LogPosition own, DraftRows rows)
       throws IOException, InterruptedException {
     List<String> behind =
-        sightings.keySet().stream().filter(node -> !sightings.get(node).hasReached(own)).toList();
+        knownPositions.keySet().stream()
+            .filter(node -> !knownPositions.get(node).hasReached(own))
+            .toList();
     var held = new HashMap<String, LogPosition>();
     for (var disk : context.archive().newestOn(behind, own.cluster()).entrySet()) {
       LogBlock last = disk.getValue();
@@ -259,7 +262,7 @@ final class RebuildSource {
         return rows.view(
             view ->
                 new RebuildDoubt.OpenSince().read(view.rows()) > HistoryTable.forcedAt(view.rows())
-                    ? view.sighting()
+                    ? view.logPosition()
                     : view.forced());
       } catch (IOException e) {
         LOG.warn("can't tell which restore {} is of: {}", snapshot, e.getMessage());
@@ -282,7 +285,8 @@ final class RebuildSource {
     if (head != null && head.position() > view.at().position()) {
       doubts.add("ZooKeeper has " + head + ", but the archive ends with " + view.at());
     }
-    HistoryRollback.among(sightings, view).ifPresent(evidence -> doubts.add(evidence.getMessage()));
+    HistoryRollback.among(knownPositions, view)
+        .ifPresent(evidence -> doubts.add(evidence.getMessage()));
     List<Long> former = FormerClusters.read(view.rows()).ids();
     doubts.removeIf(
         doubt -> chain.clusterOfDoubt().get(doubt) instanceof Long id && former.contains(id));
@@ -297,7 +301,7 @@ final class RebuildSource {
    */
   private List<String> mayHaveForgotten(LogBlock last) throws InterruptedException {
     long confirmed = Math.min(newestConfirmed(last), last.position());
-    List<String> nodes = List.copyOf(sightings.keySet());
+    List<String> nodes = List.copyOf(knownPositions.keySet());
     var reached = new HashMap<>(context.archive().newestOn(nodes, last.id().cluster()));
     reached.values().removeIf(newest -> newest.position() < confirmed);
     return nodes.stream().filter(node -> reached.size() < 2 && !reached.containsKey(node)).toList();
@@ -312,7 +316,7 @@ final class RebuildSource {
             .filter(block -> !block.isFirst())
             .mapToLong(block -> block.previous().position())
             .reduce(0, Math::max);
-    return sightings.values().stream()
+    return knownPositions.values().stream()
         .flatMap(shown -> shown.all().stream())
         .filter(heard -> heard.cluster() == last.id().cluster())
         .mapToLong(LogPosition::position)
@@ -336,7 +340,7 @@ final class RebuildSource {
     LongestChain told =
         chain.answeredOnlyBy(
             node ->
-                sightings.get(node) instanceof LogCall.Sightings shown
+                knownPositions.get(node) instanceof LogCall.KnownPositions shown
                     && shown.remembers(cluster)
                     && (oneConfirms || !forgetful.contains(node)));
     List<String> members =
@@ -359,7 +363,7 @@ final class RebuildSource {
    */
   BlockId farBeyond(BlockId at) {
     long heard =
-        sightings.values().stream()
+        knownPositions.values().stream()
             .flatMap(shown -> shown.all().stream())
             .mapToLong(LogPosition::position)
             .reduce(at.position(), Math::max);

@@ -31,13 +31,13 @@ public final class ServingCheck {
   }
 
   private final Optional<BackupSummary> lackedBackup;
-  private final Map<String, LogCall.Sightings> shown;
+  private final Map<String, LogCall.KnownPositions> shown;
   private final Facts facts;
 
   public ServingCheck(
       LogContext context, Catalog catalog, HeardPosition heard, Optional<BackupSummary> backup)
       throws IOException, InterruptedException {
-    shown = context.sightings();
+    shown = context.knownPositions();
     Facts read = catalog.read(new Read(backup.map(it -> it.moment().position()).orElse(0L)));
     facts = read;
     lackedBackup =

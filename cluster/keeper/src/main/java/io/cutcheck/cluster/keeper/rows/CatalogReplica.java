@@ -59,7 +59,7 @@ public final class CatalogReplica {
     }
     recovered = true;
     if (current.get() != null) {
-      recent.restart(read(CatalogView::sighting));
+      recent.restart(read(CatalogView::logPosition));
     }
   }
 
@@ -88,7 +88,7 @@ public final class CatalogReplica {
     try {
       List<Row> changes = rows.apply(block).orElse(List.of());
       logReleases(changes);
-      recent.add(block, changes, read(CatalogView::sighting));
+      recent.add(block, changes, read(CatalogView::logPosition));
     } catch (DamagedRows damage) {
       throw discard(rows, damage);
     }
@@ -155,7 +155,7 @@ public final class CatalogReplica {
   /** These rows, which have been kept, take the place of any others. */
   void install(ReplayedRows rows) throws IOException, InterruptedException {
     replaceBy(rows);
-    recent.restart(read(CatalogView::sighting));
+    recent.restart(read(CatalogView::logPosition));
   }
 
   private ReplayedRows replaceBy(ReplayedRows rows) {

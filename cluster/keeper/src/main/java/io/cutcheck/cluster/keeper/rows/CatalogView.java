@@ -21,20 +21,20 @@ public record CatalogView(Rows rows, BlockId at) {
   public static final CatalogView BLANK = new CatalogView(new MemoryRows(), null);
 
   /** Null without a block. */
-  public LogPosition sighting() {
+  public LogPosition logPosition() {
     return at == null || at.position() == 0
         ? null
         : new LogPosition(at.cluster(), at.position(), HistoryTable.openAt(rows, at.position()));
   }
 
   /** The same, without a search if the rows are still where they were seen, which may be null. */
-  public LogPosition sighting(LogPosition seen) {
+  public LogPosition logPosition(LogPosition seen) {
     boolean same =
         seen != null
             && at != null
             && seen.cluster() == at.cluster()
             && seen.position() == at.position();
-    return same ? seen : sighting();
+    return same ? seen : logPosition();
   }
 
   /** The block of the last forced rebuild, or null. */

@@ -54,8 +54,8 @@ public record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Dur
       new LogCall<>("init", Init.class, Boolean.class, LONG);
 
   // From the leader.
-  public static final LogCall<Caller, Sightings> SIGHTINGS =
-      new LogCall<>("sightings", Caller.class, Sightings.class, SHORT);
+  public static final LogCall<Caller, KnownPositions> KNOWN_POSITIONS =
+      new LogCall<>("sightings", Caller.class, KnownPositions.class, SHORT);
   public static final LogCall<Caller, ClockReading> CLOCK =
       new LogCall<>("clock", Caller.class, ClockReading.class, SHORT);
   public static final LogCall<Caller, Long> PACE =
@@ -129,7 +129,7 @@ public record LogCall<Q, A>(String name, Class<Q> question, Class<A> answer, Dur
    *
    * @param storeIds those of the catalogs whose runs lie on its disk
    */
-  public record Sightings(List<LogPosition> all, List<String> storeIds) {
+  public record KnownPositions(List<LogPosition> all, List<String> storeIds) {
     public boolean remembers(long cluster) {
       return all.stream().anyMatch(it -> it.cluster() == cluster);
     }
