@@ -36,8 +36,23 @@ The recipes are on `examples/machines/simulate.py --clients 400 --calls 1630`, w
 | a sliding window | 1,229 | 852 | 92 |
 | a percentile | 1,585 | 1,198 | 347 |
 
-So the aim of a second is met warm by all but the percentile, and cold only by the state machine. The profile is flat: hash maps, fields' ranks and closures, on both sides.
-Batching the meter's charges and sorting the changes once came after this table, and their gain is not measured.
+Deriving twice is 70 to 90% of that, and the two computations share nothing. So where `check` has several threads, the checker's now runs beside the engine's. A node's job has one core, and does as before.
+These are of seed 7, on four cores at a load of 30 to 50. "Cold" is `check --only`, three times in turns, and "warm" the third to fifth round in one JVM.
+
+| recipe | cold, before | cold, side by side | warm, one thread | warm, side by side |
+| --- | --- | --- | --- | --- |
+| never after Y until Z | 923 to 1,057 | 625 to 766 | 364 to 396 | 298 to 321 |
+| A leads to B within T | 1,612 to 1,919 | 972 to 1,370 | 669 to 692 | 504 to 542 |
+| a state machine | 585 to 719 | 322 to 379 | 167 to 199 | 136 to 142 |
+| a sliding window | 1,674 to 1,962 | 948 to 1,155 | 635 to 746 | 382 to 407 |
+| a percentile | 2,044 to 2,287 | 1,323 to 1,461 | 1,017 to 1,187 | 678 to 718 |
+| its limit | 2,214 to 2,341 | 1,467 to 1,713 | 978 to 1,091 | 614 to 673 |
+
+"Before" ran without the launcher's cache of classes, and an earlier single run with it took 723, 1,329, 393, 1,460, 1,741 and 1,926. So the warm columns are the fairer measure of the change.
+
+The aim of a second is met warm with two threads. Cold, two recipes meet it, two are at it, and the percentile misses it. On one thread the percentile misses it warm too.
+A single run is checked by the quick compiler, which inlines no closure, and an event passes some fifteen on each side. The optimising compiler gave no gain, since the run ends before it has paid.
+Of the percentile's cold time, deriving is 48%, building and auditing the columns 12%, the engine's value 11%, and the checker's 26%. Of that, 10 go to searching for each state's value, and 6 to auditing the order a second time.
 
 On a payments run of 2 million events:
 
@@ -65,11 +80,28 @@ The simulator was given an option to delay a client's call, and the new runs wer
 | 0 ms at the same calls | 1 |
 
 That proves less than it seems to. The simulator draws all its random numbers from one stream, so a delay changes the rest of the run, and 27 runs in 100 fail anyway. The reason names the held call in only 1 of those 10, and in 4 of those 8.
-A fair trial needs a stream for each process and link.
+
+So it was repeated with [each throw drawn from a hash](trials/holds-on-etcd) of what it is for: a message, an operation, a fault or a timeout. Those are other runs: of 100, 22 fail, and 37 more only in another schedule.
+They got one hold each, and three got two, of 18 to 514 ms.
+
+| delay | runs of 37 that then fail for real | with the held call in the reason |
+| --- | --- | --- |
+| 0 ms at the same calls | 0 | 0 |
+| half of each hold | 6 | 1 |
+| the holds | 31 | 29 |
+| the holds and 10 ms | 31 | 29 |
+
+The other six were not looked into. A hold says when the call must come, and the stale leader may have stepped down by then.
+All of these hold a client's call. Holding a message in the network was not tried on this system.
+
+## A hold's id
+
+A `Trace` keeps no ids, which would cost every reading for the sake of a few failures. So `MessageIds` reads the receiving line again: for the four holds of a sentence, and with `--proofs` for all.
 
 ## Next
 
 - Share a derived column between the sets that read it, where it has no new string. Give the checker a cheaper test of a finished column than computing it again.
 - Make `count(… for m in sends(p))` a column of the process, which would mend the 9 s above.
-- Holds for histories with repeated values, and the message's id in a hold: a `Trace` keeps no ids.
-- The page: progress of a running batch, and a suite's names in its query box. `demo` and `cluster up` still choose some of their ports, and a cluster refuses suites over 480 KiB.
+- Holds for histories with repeated values.
+- For the cold second: a cursor for the checker's values, the order's audit kept for an extended run, and rules evaluated a column at a time in place of closures.
+- A suite's names in the page's query box.
