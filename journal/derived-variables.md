@@ -105,3 +105,19 @@ A `Trace` keeps no ids, which would cost every reading for the sake of a few fai
 - Holds for histories with repeated values.
 - For the cold second: a cursor for the checker's values, the order's audit kept for an extended run, and rules evaluated a column at a time in place of closures.
 - A suite's names in the page's query box.
+
+- Holds for histories with repeated values, and the message's id in a hold: a `Trace` keeps no ids.
+- The page: progress of a running batch, and a suite's names in its query box. `demo` and `cluster up` still choose some of their ports, and a cluster refuses suites over 480 KiB.
+
+## What the checker no longer trusts
+
+At first both sides' changes went through one builder, which also compared them, and both took the parser's rewriting of `sends` and `receives` on trust. One slip there would have misled both alike.
+
+| option | why not, or why |
+| --- | --- |
+| a second builder, and a `Run` that reads columns of its own | every reader of `Variable` in the checker would need an interface, in its hottest loops |
+| the checker keeps plain lists, and holds the finished run against them (`ColumnAudit`) | chosen: it is how the reader of logs is trusted too |
+| a domain of its own for `sends`, in both sides' joins and groundings | two more cases in each, for what a filter already says |
+| hold each rewritten clause against the query's text, and see that its state is in every cut (`MailAudit`) | chosen |
+
+`FaultyAdditionsTest` plants 17 slips in the shared code. Each fails a question, and none gives a false verdict. The recipes took 3.1 to 3.8 s in all, against 3.2 to 3.9 s before (warm, three tries each, in turns).

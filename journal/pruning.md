@@ -84,3 +84,52 @@ every rule's share fourfold. `midsize.py` then had a question on which `pivot` a
 
 The round took 1,700 lines out of writing out, the rules and the search; the aim was 3,000. The search's rates are as they were: a billion cuts of a
 sum in 4.4 to 5.0 s against 4.8, and a wall across 17 million cuts in 8.8 to 9.5 s against 8.8 to 9.9 (two tries each, with a busy machine).
+
+## The third round: after the solver
+
+The design of [the windows](solver.md) expected them to retire `boxes`, `pivot`, `staircase`, `weaken`, perhaps `lockstep`, and most of the search for `possibly`: about 3,000 lines.
+The engine's five modules had 116,700 lines, and the aim was 102,000. **No rule went, and the aim is missed by far.**
+
+A rule could go if no verdict or confirmation was lost without it, and no suite got 10% slower. [The harness](trials/without-rules/README.md) asked 1,496 questions on 28 runs, and each again without each rule that had answered one of its goals.
+They were the guard's suites (healthy, buggy, unsettled and short), the written spellings, the ledger, etcd, the block store, the stream processor, the handover and the seats. Fourteen were cancelled after 15 s or left open even with all rules, and so tell nothing.
+After `repayment` and dominance had landed, the first eight rows were measured again, with the edge cache's invariants and a limit of 60 s. I also wrote about 30 questions that aim at single rules; they have a star.
+
+Seconds are of CPU, from one try on a busy machine. The try with all rules came first and paid for the compiler, which favours deleting. Steps are in millions, the checker's included.
+
+| without | questions that it answered at first | the worst case | with it | without it |
+| --- | --- | --- | --- | --- |
+| `staircase` | 2 | payments: `credits_le_committed` | 1.1 s | open after 60 s |
+| `lockstep` | 3 | nothing is forwarded, and some chain's ends differ* | 2.0 s | open after 60 s |
+| `factor` | 3 | hard sums: `busy_pairs_above` | 4.3 s | `incomplete` |
+| `span` | 2 | `square_of_busy` | 0.3 s | open after 60 s |
+| `pivot` | 6 | Tollgate: `q34` | 1.8 s, 171 | 9.6 s, 1,370, by windows |
+| `boxes` | 44 | for each key, the greatest copy against the origin's* | 3.2 s, 150 | 25 s, 3,546, by windows |
+| | | the edge cache: `on_a_dead_edge` | 0.6 s, 51 | 3.5 s, 544, by windows |
+| `weaken` | 2 | busy processes with mail, beyond the peak of the busy* | 1.2 s, 251 | 8.1 s, 1,599, by windows |
+| `direct` | 21 | payments: `backpressure` | 0.8 s, 67 | 2.4 s, 1,365 |
+| annealing | 0 | one sum equals a multiple of another* | 0.8 s, 11 | 19 s, 9,810 |
+| `few`; `first`; `valley`; `blend`; `gate` at rare events | 1; 8; 5; 30; 1 | one each | | open, or not confirmed |
+| `distribute`; `slice`; each conjunct alone | 2; 10; 15 | three of `bench/awkward.toml` | 1.0; 0.5; 0.3 s | 12; 8; 7 s |
+| the exact sum; the intervals of disjuncts and at a true cut; `gate` at dead ends; trial schedules | 4; 16; 4; 2 | nothing is lost, and none takes 2 s more | | |
+
+**The windows decide much of what these rules do, but at 6 to 24 times the steps.** They have no answer for sums of maxima, for products of counts, or for "when all is quiet", where no count is there to bound.
+
+Two rules pass the test on the older suites alone, and stay all the same.
+- `weaken` is 90 lines. The first question that I aimed at its family cost 7 s more, which is over 10% of most suites. That question and the one for annealing are now in `bench/awkward.toml`.
+- `boxes` is 1,100 lines in the engine. In the first pass, the stream processor's `sink_ahead_of_state` was lost without it; `repayment` has since taken that. But a case for each key, with a maximum in it, takes 5 to 8 times as long by windows.
+
+The last row is about 150 lines, and the second round put two of its entries back after deleting them. The mirrors in `verify` could not go with any rule: 3.1's proofs have the steps, and `verify --strict` confirms four such reports in full, with 115 verdicts.
+I did not switch rules off under the tests' own corpora or the oracle for runs of middle size, since the rules had already earned their place. The beam answered nothing here, and was not tried.
+
+### What is dead, or written twice
+
+- **Dead code: next to none.** These questions and most of the tests together run 97.8% of the 47,500 executable lines of `query`, `detect`, `verify` and `check`. The longest stretches of the rest are for counting cuts and for checkpoints, which other modules' tests run.
+  A scan of the class files found three methods without a caller, and 13 that only tests call.
+- **Copies of text: none worth merging.** Within each of the five modules, the pairs that share six lines are fields, constructors and parameter lists, but for five of under twelve lines.
+- **One idea twice: the evaluator at a cut.** `CutInterpreter` took any cut, and `detect.loops` only the full one. The loops now take any cut, fixed names and graphs, which saves 270 lines.
+  Four `finally` questions took 1.0 to 1.2 s against 1.1 to 1.3 s before (three tries each, in turns). No test had reached the listing of operations that are too much for a join; `TooManyNamesTest` does.
+- **Still twice.** `split.Residual` and `window.CutFunction` are both a formula that is restricted to a box; merging would save about 380 lines. One keeps messages in flat arrays and asks a lazy box, and the other has a node for each message, so it needs measuring.
+  In the checker, `RuleCompiler` and `ExprCompiler` both evaluate expressions. Merging would save about 250 lines, and put hooks into the one package on which every witness rests. I left it.
+
+The five modules have grown by 27,400 lines since 3.1, nearly all for what users can now do: 4,400 in `trace`, 4,600 for windows, 3,600 in the two joins, 3,400 for histories, 2,900 in `query`, and 2,700 for derived variables.
+102,000 would take dropping four or five of those six.

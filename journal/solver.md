@@ -94,7 +94,7 @@ So 27 of 31 are confirmed in full within 120 s, and both open peaks have an inte
 
 **Tests.** Forced on for small runs, the windows gave brute force's value, or an interval around it when cut short. Of 10,074 true and barely false claims the checker misjudged none, and left 32 open within the test's steps.
 With `-Dcutcheck.windowsFirst=true`, three outside fuzzers agreed on 15,000 checks, and the oracle for runs of middle size on 1,148.
-Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 confirmed a false claim. 179 changed no finding, and 31 were not reached. Nobody has gone through the 179. 69 are in `PairProbes`, for which `PairProbesTest` was added.
+Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 confirmed a false claim. 179 changed no finding, and 31 were not reached. [Those have since been reviewed](window-bugs.md).
 
 ## What stays open
 
@@ -108,8 +108,9 @@ Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 con
 2. Bound by flows on the cases where a window has too many for cliques. A sum of lags against present owners is linear but for the moves.
 3. The single sweep above. Share one written-out term between the flows' attempt and the windows, and give the checker the workers.
 4. Local search within a window, for the near end of open peaks, and to spare the first turns their full effort.
-5. CP-SAT as an oracle; the planted bugs that changed no finding; `explain` for windows. `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
-6. Delete the rules that the solver makes needless.
+5. `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
+
+It made [no rule needless](pruning.md#the-third-round-after-the-solver).
 
 ## Two more systems, at the first try
 
