@@ -98,17 +98,6 @@ All of these hold a client's call. Holding a message in the network was not trie
 
 A `Trace` keeps no ids, which would cost every reading for the sake of a few failures. So `MessageIds` reads the receiving line again: for the four holds of a sentence, and with `--proofs` for all.
 
-## Next
-
-- Share a derived column between the sets that read it, where it has no new string. Give the checker a cheaper test of a finished column than computing it again.
-- Make `count(… for m in sends(p))` a column of the process, which would mend the 9 s above.
-- Holds for histories with repeated values.
-- For the cold second: a cursor for the checker's values, the order's audit kept for an extended run, and rules evaluated a column at a time in place of closures.
-- A suite's names in the page's query box.
-
-- Holds for histories with repeated values, and the message's id in a hold: a `Trace` keeps no ids.
-- The page: progress of a running batch, and a suite's names in its query box. `demo` and `cluster up` still choose some of their ports, and a cluster refuses suites over 480 KiB.
-
 ## What the checker no longer trusts
 
 At first both sides' changes went through one builder, which also compared them, and both took the parser's rewriting of `sends` and `receives` on trust. One slip there would have misled both alike.
@@ -121,3 +110,11 @@ At first both sides' changes went through one builder, which also compared them,
 | hold each rewritten clause against the query's text, and see that its state is in every cut (`MailAudit`) | chosen |
 
 `FaultyAdditionsTest` plants 17 slips in the shared code. Each fails a question, and none gives a false verdict. The recipes took 3.1 to 3.8 s in all, against 3.2 to 3.9 s before (warm, three tries each, in turns).
+
+## Next
+
+- Share a derived column between the sets that read it, where it has no new string. Give the checker a cheaper test of a finished column than computing it again.
+- Make `count(… for m in sends(p))` a column of the process, which would mend the 9 s above.
+- Holds for histories with repeated values.
+- For the cold second: a cursor for the checker's values, the order's audit kept for an extended run, and rules evaluated a column at a time in place of closures.
+- A suite's names in the page's query box.
