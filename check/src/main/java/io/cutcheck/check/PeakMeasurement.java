@@ -4,6 +4,7 @@ import io.cutcheck.detect.Ascent;
 import io.cutcheck.detect.Decision;
 import io.cutcheck.detect.Enclosure;
 import io.cutcheck.detect.SkewAwareDetector;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.query.BoundWitness;
 import io.cutcheck.query.Expectation;
@@ -46,6 +47,7 @@ final class PeakMeasurement implements PeakSearch.Engine {
   private final CheckOptions options;
   private final long largerBudget;
   private Budget budget;
+  private Optional<Term> written = Optional.empty();
   private boolean windowsToCome = true;
   private long freeForPlanning;
   private long freeForValues;
@@ -85,6 +87,7 @@ final class PeakMeasurement implements PeakSearch.Engine {
             budget,
             options.workers().spillingTo(options.spill()));
     freeForPlanning = Math.max(0, freeForPlanning - budget.planning().used());
+    written = ascent.written();
     return ascent;
   }
 
@@ -136,7 +139,13 @@ final class PeakMeasurement implements PeakSearch.Engine {
         isNearEnough(search) || search.best().isEmpty()
             ? Optional.empty()
             : detector.enclose(
-                fit.query(), question.tolerance(), question.skew(), budget, options.workers());
+                fit.query(),
+                written,
+                question.tolerance(),
+                question.skew(),
+                budget,
+                options.workers());
+    written = Optional.empty();
     found.ifPresent(search::narrow);
     if (!open.equals(Ascent.UNSEARCHED) || isNearEnough(search)) {
       return Optional.of(open);

@@ -54,6 +54,11 @@ final class WindowClaims {
           "sum(max(90 * count(src(m) == name(p) for m in inflight), seq(p) * 37 % 300) for p in"
               + " procs)",
           "sum((seq(p) % 3 + seq(q) % 5) // 2 if seq(p) > seq(q) else 1 for p, q in pairs(procs))",
+          "max(count(seq(p) % 4 > seq(q) % 3 for p in procs for q in procs), count(seq(p) % 3 <"
+              + " seq(q) % 2 for p in procs for q in procs) + 9, count(true for m in inflight))",
+          "(count(seq(p) % 3 > seq(q) % 2 for p, q in pairs(procs)) if any(seq(p) == 2 for p in"
+              + " procs) else 1)",
+          "count(any(seq(p) % 4 == seq(q) % 3 and seq(p) % 2 == 0 for p in procs) for q in procs)",
           "sum((seq(p) + count(dst(m) == name(p) for m in inflight)) % 3 for p in procs)");
 
   /** These have too many values to list, if the logs are long enough. */
@@ -146,7 +151,12 @@ final class WindowClaims {
 
   private Enclosure enclose(Trace plain, Query query, ClockSkew skew, long steps) {
     return solver(plain, skew, steps < STEPS, random)
-        .enclose(query, Tolerance.NONE, Meter.unlimited(), Meter.of(steps, SafePoint.ON_INTERRUPT))
+        .enclose(
+            query,
+            Optional.empty(),
+            Tolerance.NONE,
+            Meter.unlimited(),
+            Meter.of(steps, SafePoint.ON_INTERRUPT))
         .orElseThrow();
   }
 

@@ -2,6 +2,7 @@ package io.cutcheck.detect;
 
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.Subformulas;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.graph.EachBindingSolver;
 import io.cutcheck.detect.graph.FinalValue;
 import io.cutcheck.detect.graph.GraphContext;
@@ -22,6 +23,7 @@ import io.cutcheck.detect.plan.Planner;
 import io.cutcheck.detect.plan.RuleEntry;
 import io.cutcheck.detect.plan.SymbolicGoal.Climb;
 import io.cutcheck.detect.rules.RuleTable;
+import io.cutcheck.detect.rules.text.WideCounts;
 import io.cutcheck.detect.search.Budget;
 import io.cutcheck.detect.search.PartSearch;
 import io.cutcheck.detect.search.Search;
@@ -156,7 +158,8 @@ public final class Detector {
     Plan plan = planner.plan(query, climb, budget.planning());
     if (windowsToCome && suitsWindows(plan, budget)) {
       if (!(plan.conclusion() instanceof Conclusion.Open open) || isWide(open)) {
-        return Ascent.LEFT_TO_WINDOWS;
+        return new Ascent(
+            Ascent.UNSEARCHED, Optional.empty(), WideCounts.termOf(plan.conclusion()));
       }
       budget.setAsideForWindows();
     }
@@ -266,7 +269,7 @@ public final class Detector {
     Enclosure found =
         budget.forWindows() == 0
             ? null
-            : enclose(query, Tolerance.NONE, budget, workers).orElse(null);
+            : enclose(query, Optional.empty(), Tolerance.NONE, budget, workers).orElse(null);
     if (found == null) {
       return new Decision.Incomplete("windows", "nothing", 0);
     } else if (found.reached() == 1) {
@@ -276,14 +279,15 @@ public final class Detector {
   }
 
   /** For a {@code possibly} or a peak that the rules have left open. */
-  Optional<Enclosure> enclose(Query asked, Tolerance tolerance, Budget budget, Workers workers) {
+  Optional<Enclosure> enclose(
+      Query asked, Optional<Term> written, Tolerance tolerance, Budget budget, Workers workers) {
     Query query = new Statistics(trace).withoutDistinct(asked);
     if (query.hasTabularForm()) {
       return Optional.empty();
     }
     Meter solving = budget.planning().forOtherThread(budget.forWindows());
     Optional<Enclosure> found =
-        windowSolver(workers).enclose(query, tolerance, budget.forWritingOut(), solving);
+        windowSolver(workers).enclose(query, written, tolerance, budget.forWritingOut(), solving);
     budget.chargeWindows(
         solving.used(), query.modality().isPeak() || found.filter(Enclosure::isExact).isPresent());
     return found;

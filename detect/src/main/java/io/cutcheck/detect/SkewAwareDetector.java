@@ -1,5 +1,6 @@
 package io.cutcheck.detect;
 
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.graph.FinalValue;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.loops.LoopEvaluator;
@@ -56,15 +57,20 @@ public final class SkewAwareDetector {
       Query query, ClockSkew skew, boolean windowsToCome, Budget budget, Workers workers) {
     Ascent ascent =
         (ordersEvents(skew) ? under(skew) : unbounded).climb(query, windowsToCome, budget, workers);
-    return new Ascent(withoutTicks(ascent.decision()), ascent.summit());
+    return new Ascent(withoutTicks(ascent.decision()), ascent.summit(), ascent.written());
   }
 
   /** For a peak that the climb has left open. Empty if the windows can't take it. */
   public Optional<Enclosure> enclose(
-      Query peak, Tolerance tolerance, ClockSkew skew, Budget budget, Workers workers) {
+      Query peak,
+      Optional<Term> written,
+      Tolerance tolerance,
+      ClockSkew skew,
+      Budget budget,
+      Workers workers) {
     int processes = trace.processNames().size();
     return (ordersEvents(skew) ? under(skew) : unbounded)
-        .enclose(peak, tolerance, budget, workers)
+        .enclose(peak, written, tolerance, budget, workers)
         .map(
             it ->
                 new Enclosure(

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
  */
 final class CliqueCover {
   private static final int VISITS_PER_STEP = 32;
+  private static final int MOST_CLIQUES = 1 << 15;
   private static final long BARRED = Long.MAX_VALUE / 2;
 
   private final ExclusionGraph graph;
@@ -97,7 +98,9 @@ final class CliqueCover {
   /** Until the bound is below what is wanted, or so many moves have not lowered it. */
   void tighten(long wanted, long idleMoves, long steps) {
     for (long idle = 0; bestWeight >= wanted && idle < idleMoves && steps() < steps; idle++) {
-      if (waiting.isEmpty() && !dissolveCheapest(wanted) || !place(waiting.dequeueInt())) {
+      if (members.size() > MOST_CLIQUES
+          || waiting.isEmpty() && !dissolveCheapest(wanted)
+          || !place(waiting.dequeueInt())) {
         return;
       } else if (waiting.isEmpty()) {
         keep();

@@ -14,6 +14,7 @@ final class ExclusionGraph {
   final long[][] excluded;
 
   private final int[][] neighbours;
+  private int roomForNeighbours = 1 << 23;
 
   /** Takes the exclusions over. */
   ExclusionGraph(Exclusions exclusions, long[] weights) {
@@ -49,19 +50,24 @@ final class ExclusionGraph {
   }
 
   int[] neighboursOf(int place) {
-    if (neighbours[place] == null) {
-      int size = 0;
-      for (long word : excluded[place]) {
-        size += Long.bitCount(word);
-      }
-      neighbours[place] = new int[size];
-      for (int word = 0, at = 0; at < size; word++) {
-        for (long rest = excluded[place][word]; rest != 0; rest &= rest - 1) {
-          neighbours[place][at++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        }
+    if (neighbours[place] != null) {
+      return neighbours[place];
+    }
+    int size = 0;
+    for (long word : excluded[place]) {
+      size += Long.bitCount(word);
+    }
+    int[] listed = new int[size];
+    for (int word = 0, at = 0; at < size; word++) {
+      for (long rest = excluded[place][word]; rest != 0; rest &= rest - 1) {
+        listed[at++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
       }
     }
-    return neighbours[place];
+    if (size <= roomForNeighbours) {
+      roomForNeighbours -= size;
+      neighbours[place] = listed;
+    }
+    return listed;
   }
 
   /** Adds the transpose of one square of bits to the square opposite (Warren 2012, 7-3). */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Core-guided maximisation (OLL; Morgado, Dodaro and Marques-Silva 2014): each set of members that
@@ -148,6 +149,7 @@ public final class Maximiser {
   private void tryToMeet(int[] places) {
     int[] all = objective.literals();
     IntArrayList met = new IntArrayList();
+    state.backtrack(0);
     if (state.isRefuted || !state.propagate()) {
       state.isRefuted = true;
       return;
@@ -207,6 +209,10 @@ public final class Maximiser {
         case REFUTED -> take(shrunk(solver.core()));
         case SATISFIED -> {
           keepSolution();
+          tryToMeet(
+              IntStream.range(0, objective.literals().length)
+                  .filter(at -> state.valueOf(objective.literals()[at]) > 0)
+                  .toArray());
           stratum = unrelaxed.isEmpty() ? stratum / 2 : stratum;
           relax();
         }

@@ -10,7 +10,7 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.trace.MapVariable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -66,12 +66,13 @@ final class MapReads {
             : IntStream.range(map.first(state.process()), map.first(state.process() + 1))
                 .map(map::key)
                 .mapToLong(text ? map::keyCode : map::keyInteger);
-    long[] all = values.sorted().toArray();
+    long[] all = values.toArray();
     formulas.meter().charge((long) WORK_PER_LOOKUP * all.length);
     long[] used =
-        Arrays.stream(all)
-            .distinct()
+        new LongOpenHashSet(all)
+            .longStream()
             .filter(value -> !atKey(state, keyOf(value, text)).equals(TermFactory.ZERO))
+            .sorted()
             .toArray();
     return used.length == 0 ? TermFactory.ZERO : split(state, key, text, used, 0, used.length);
   }

@@ -5,6 +5,10 @@ import static io.cutcheck.detect.window.Circuit.TRUE;
 import io.cutcheck.maxsat.Instance;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Replaces each member of an objective by its cases: "this is the first of its alternatives that is
@@ -18,6 +22,12 @@ record CaseSplitter(Circuit circuit, EventLiterals events) {
 
   /** If all but this share of the weight is wanted, a few cores are cheaper than the cases. */
   private static final int SPARE_SHARE = 8;
+
+  /**
+   * Those of one process mostly exclude each other, which the solver sees sooner if they are
+   * adjacent. An "or" would keep them apart.
+   */
+  private record Case(int literal, long weight, int process) {}
 
   /** The sum has the same value at every cut. It stays as it is if it would get too long. */
   LiteralSum split(LiteralSum sum, long level) {
@@ -33,8 +43,7 @@ record CaseSplitter(Circuit circuit, EventLiterals events) {
         return sum;
       }
     }
-    var cases = new LiteralSum();
-    cases.add(TRUE, sum.least());
+    List<Case> cases = new ArrayList<>();
     for (int at = 0; at < alternatives.length; at++) {
       int noneYet = TRUE;
       boolean overlap = canOverlap(members.literals()[at]);
@@ -42,10 +51,27 @@ record CaseSplitter(Circuit circuit, EventLiterals events) {
         if (next > 0 && overlap) {
           noneYet = circuit.and(noneYet, alternatives[at].getInt(next - 1) ^ 1);
         }
-        cases.add(circuit.and(noneYet, alternatives[at].getInt(next)), members.weights()[at]);
+        int alternative = alternatives[at].getInt(next);
+        int process = homeOf(overlap ? alternative : members.literals()[at]);
+        cases.add(new Case(circuit.and(noneYet, alternative), members.weights()[at], process));
       }
     }
-    return cases;
+    if (Arrays.stream(members.literals()).anyMatch(this::canOverlap)) {
+      cases.sort(Comparator.comparingInt(Case::process));
+    }
+    var split = new LiteralSum();
+    split.add(TRUE, sum.least());
+    cases.forEach(it -> split.add(it.literal, it.weight));
+    return split;
+  }
+
+  /** The process of its newest input, which fewest others share. */
+  private int homeOf(int literal) {
+    return switch (circuit.gateOf(literal)) {
+      case Circuit.Toggle(IntList chain) -> homeOf(chain.getInt(0));
+      case Circuit.And(IntList inputs) -> homeOf(inputs.getInt(inputs.size() - 1));
+      case null, default -> events.processOf(literal);
+    };
   }
 
   /** Whether two of its alternatives may be true at once. */

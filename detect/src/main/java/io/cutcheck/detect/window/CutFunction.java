@@ -154,6 +154,13 @@ final class CutFunction {
   }
 
   CutFunction times(long factor) {
+    if (factor < 0 && kind == Kind.MIN) {
+      return extreme(
+          true,
+          Arrays.stream(operands)
+              .map(it -> sum(0, new long[] {factor}, it))
+              .toArray(CutFunction[]::new));
+    }
     return sum(0, new long[] {factor}, this);
   }
 

@@ -120,6 +120,9 @@ final class CutFunctionCompiler {
                 ? Arrays.stream(values).mapToLong(it -> it.least).min().orElse(0)
                 : Arrays.stream(values).mapToLong(it -> it.greatest).max().orElse(0));
     Arrays.setAll(values, at -> choice(guards[at], values[at], worst));
-    return choice(extreme(true, guards), extreme(term.greatest(), values), CutFunction.ZERO);
+    return choice(
+        extreme(true, guards),
+        extreme(term.greatest(), Arrays.stream(values).distinct().toArray(CutFunction[]::new)),
+        CutFunction.ZERO);
   }
 }

@@ -56,6 +56,12 @@ final class EventLiterals {
     return literalAt[slot];
   }
 
+  /** The process of the literal's event, or -1 for a gate. */
+  int processOf(int literal) {
+    int slot = slotByLiteral.getOrDefault(literal & ~1, -1);
+    return slot < 0 ? -1 : processAt[slot];
+  }
+
   /** Whether one literal has an event, and the other lacks it or an earlier one of its process. */
   boolean contradict(int has, int lacks) {
     int later = slotByLiteral.getOrDefault(has, -1);

@@ -76,7 +76,13 @@ final class TurnRunner {
     long before = best();
     if (window.bound() > best() && (isSmall || growth <= turn.growth())) {
       try {
-        window = window.boundedBy(solve(box, function, growth));
+        long bound = best();
+        for (CutFunction alternative : WindowEncoding.alternativesOf(function, best())) {
+          if (alternative.greatest > best()) {
+            bound = Math.max(bound, solve(part, alternative, growth));
+          }
+        }
+        window = window.boundedBy(bound);
       } catch (Circuit.TooLarge | ArithmeticException _) {
         hard++;
         if (isSmall) {
@@ -97,13 +103,15 @@ final class TurnRunner {
   }
 
   /**
-   * Returns the box's new bound. A short try may cost twice as much as the encoding did.
+   * Returns the new bound of one alternative. A short try may cost twice as much as the encoding
+   * did.
    *
    * <p>A window that is g times its tick covers g - 1 ticks' worth of the run. Encoding it costs in
    * proportion to g, and solving it to the square. So a larger one would be cheaper for what it
    * covers only while g - 2 times the solving is less than the encoding.
    */
-  private long solve(CutBox box, CutFunction function, long growth) {
+  private long solve(BoxFunction whole, CutFunction function, long growth) {
+    CutBox box = whole.box();
     boolean isSmall = growth <= TickWindows.SMALL_GROWTH;
     long start = meter.used();
     var encoding = new WindowEncoding(windows.order(), box, function, best(), meter);
@@ -111,7 +119,10 @@ final class TurnRunner {
     WindowEncoding.Result result =
         encoding.solve(
             isSmall ? turn.window().effort() : 2 * encoded / WindowEncoding.STEPS_PER_SOLVER_STEP);
-    better = result.better().isPresent() ? result.better() : better;
+    if (result.better().orElse(null) instanceof int[] cut) {
+      CutBox at = CutBox.at(box.events(), cut);
+      better = Optional.of(new BestCut(cut, whole.function().within(at, meter).least));
+    }
     boolean isClosed = result.bound() <= best();
     widest = isClosed || isSmall ? Math.max(widest, box.openEvents()) : widest;
     long solving = meter.used() - start - encoded;

@@ -7,6 +7,7 @@ import io.cutcheck.maxsat.Exclusions;
 import io.cutcheck.maxsat.Instance;
 import io.cutcheck.maxsat.Maximiser;
 import io.cutcheck.maxsat.ParallelProbes;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.function.LongConsumer;
  */
 final class WindowEncoding {
   static final int STEPS_PER_SOLVER_STEP = 12;
+  private static final int WIDE = 16;
+  private static final int FEW_ALTERNATIVES = 32;
 
   /**
    * What the solver has shown.
@@ -26,11 +29,10 @@ final class WindowEncoding {
    * @param bound the function is no greater anywhere in the box
    * @param better a cut at which it passes {@code best}
    */
-  record Result(long bound, Optional<BestCut> better) {}
+  record Result(long bound, Optional<int[]> better) {}
 
   private record Demand(CutFunction function, long level) {}
 
-  private final CutBox box;
   private final CutFunction function;
   private final long best;
   private final Meter meter;
@@ -46,7 +48,6 @@ final class WindowEncoding {
    * @throws Circuit.TooLarge if the window can't be encoded
    */
   WindowEncoding(EventOrder order, CutBox box, CutFunction function, long best, Meter meter) {
-    this.box = box;
     this.function = function;
     this.best = best;
     this.meter = meter;
@@ -86,11 +87,30 @@ final class WindowEncoding {
     } else if (isOfWholeFunction) {
       bound = Math.addExact(least, result.bound());
     }
-    return new Result(bound, result.best().map(events::cutOf).map(this::valued));
+    return new Result(bound, result.best().map(events::cutOf));
   }
 
-  private BestCut valued(int[] cut) {
-    return new BestCut(cut, function.within(CutBox.at(box.events(), cut), meter).least);
+  /**
+   * Functions of which this one is the greatest, wherever it passes {@code best}. The solver has
+   * one objective, so each of a few wide sums is taken by itself.
+   */
+  static List<CutFunction> alternativesOf(CutFunction function, long best) {
+    if (function.kind != Kind.MAX) {
+      return List.of(function);
+    }
+    List<CutFunction> wide = new ArrayList<>();
+    List<CutFunction> rest = new ArrayList<>();
+    for (CutFunction operand : function.operands) {
+      List<Demand> demands = new ArrayList<>();
+      if (operand.greatest > best) {
+        addConjuncts(operand, best + 1, demands);
+        (Lists.any(demands, it -> widthOf(it.function) > WIDE) ? wide : rest).add(operand);
+      }
+    }
+    if (!rest.isEmpty()) {
+      wide.add(CutFunction.extreme(true, rest.toArray(CutFunction[]::new)));
+    }
+    return wide.size() > FEW_ALTERNATIVES ? List.of(function) : wide;
   }
 
   private static void addConjuncts(CutFunction function, long level, List<Demand> demands) {
@@ -100,6 +120,12 @@ final class WindowEncoding {
       }
     } else if (function.kind == Kind.NOT_NEGATIVE && level == 1) {
       addConjuncts(function.operands[0], 0, demands);
+    } else if (function.kind == Kind.CHOICE && function.operands[2].greatest < level) {
+      addConjuncts(function.operands[0], 1, demands);
+      addConjuncts(function.operands[1], level, demands);
+    } else if (function.kind == Kind.CHOICE && function.operands[1].greatest < level) {
+      addConjuncts(function.operands[0].times(-1), 0, demands);
+      addConjuncts(function.operands[2], level, demands);
     } else if (function.least < level) {
       demands.add(new Demand(function, level));
     }

@@ -64,6 +64,9 @@ final class WindowLedger {
   /** The most open events of a window that the solver has had. */
   int widest;
 
+  /** The steps of turns on windows that had had one before. */
+  long stepsAgain;
+
   int turnsSinceBest;
   int growth = TickWindows.SMALL_GROWTH;
 
@@ -101,7 +104,7 @@ final class WindowLedger {
   }
 
   WireWriter writeTo(WireWriter out) {
-    out.put(best.cut()).put(best.value()).put(steps).put(neededSteps);
+    out.put(best.cut()).put(best.value()).put(steps).put(neededSteps).put(stepsAgain);
     out.put(widest).put(turnsSinceBest).put(growth).put(starts.stream().toArray()).put(open.size());
     open.forEach(it -> it.writeTo(out));
     out.put(underWay.size());
@@ -113,6 +116,7 @@ final class WindowLedger {
     var ledger = new WindowLedger(new BestCut(WireWriter.ints(in), in.getLong()));
     ledger.steps = in.getLong();
     ledger.neededSteps = in.getLong();
+    ledger.stepsAgain = in.getLong();
     ledger.widest = (int) in.getLong();
     ledger.turnsSinceBest = (int) in.getLong();
     ledger.growth = (int) in.getLong();

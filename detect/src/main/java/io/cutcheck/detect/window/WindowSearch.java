@@ -33,6 +33,8 @@ final class WindowSearch {
   /** The windows that are tried grow by 1% with each easy one, and shrink so with a hard one. */
   private static final int SHRINKING = 5;
 
+  private static final int SHARE_FOR_AGAIN = 5;
+
   private final WindowTask task;
   private final TickWindows windows;
   private final Tolerance tolerance;
@@ -74,14 +76,33 @@ final class WindowSearch {
   /** False, with the ledger as it was, if the budget is spent or the search is stuck. */
   private boolean advance(WorkerSession session) {
     int wanted = Math.min(MOST_UNDER_WAY, 1 + ledger.turnsSinceBest / TURNS_FOR_ONE_MORE);
-    Window next = ledger.open.isEmpty() ? null : ledger.open.first();
+    Window next = ledger.open.isEmpty() ? null : next();
     if (next == null || next.effort() == WindowLedger.STUCK || ledger.underWay.size() >= wanted) {
       return !ledger.underWay.isEmpty() && bookOldest();
     }
-    var turn = new WindowTurn(ledger.open.removeFirst(), ledger.best.value(), ledger.growth);
+    ledger.open.remove(next);
+    var turn = new WindowTurn(next, ledger.best.value(), ledger.growth);
     ledger.underWay.add(turn);
     outcomes.add(session.submit(turn.toBytes()));
     return true;
+  }
+
+  /**
+   * A window that the solver has left open has a lower bound than those that it has not seen, but
+   * is likelier to raise the best value, which makes all the others cheaper.
+   */
+  private Window next() {
+    boolean isDue =
+        ledger.stepsAgain < ledger.steps / SHARE_FOR_AGAIN
+            && ledger.underWay.stream().noneMatch(it -> isAgain(it.window()));
+    return ledger.open.stream()
+        .filter(it -> !isDue || isAgain(it))
+        .findFirst()
+        .orElse(ledger.open.first());
+  }
+
+  private boolean isAgain(Window window) {
+    return window.effort() > windows.sizes().firstEffort();
   }
 
   /** A shorter turn in place of one that does not fit. No checkpoint has it. */
@@ -111,6 +132,7 @@ final class WindowSearch {
         return false;
       }
       ledger.neededSteps = Math.max(ledger.neededSteps, ledger.steps + planned);
+      ledger.stepsAgain += isAgain(window) ? outcome.steps() : 0;
       book(outcome);
     }
     ledger.underWay.remove();

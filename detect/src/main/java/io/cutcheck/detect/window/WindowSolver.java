@@ -5,6 +5,7 @@ import io.cutcheck.detect.Enclosure;
 import io.cutcheck.detect.bind.Binder;
 import io.cutcheck.detect.formula.FormulaFactory;
 import io.cutcheck.detect.formula.MemoryLimit;
+import io.cutcheck.detect.formula.Term;
 import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.detect.order.EventOrder;
@@ -33,11 +34,12 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
   /**
    * Empty if the query can't even be evaluated at one cut.
    *
+   * @param term the expression on the whole run, if it has been written out already
    * @param preparing pays for writing out, and as much again for the schedule
    * @param solving pays for the windows
    */
   public Optional<Enclosure> enclose(
-      Query query, Tolerance tolerance, Meter preparing, Meter solving) {
+      Query query, Optional<Term> term, Tolerance tolerance, Meter preparing, Meter solving) {
     long sign = query.modality() == Modality.LOWEST ? -1 : 1;
     boolean isPeak = query.modality().isPeak();
     Expr expr = isPeak ? NormalForm.of(query.predicate()) : NormalForm.preparedFor(query);
@@ -53,10 +55,10 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     var windows = new TickWindows(order, sizes);
     var written =
         new WrittenStretches(
-            windows,
-            (box, meter) -> writtenOut(expr, isPeak, box, meter).times(sign),
-            true,
-            preparing);
+            windows, (box, meter) -> writtenOut(expr, isPeak, box, meter).times(sign), true);
+    written.writeAll(
+        term.map(it -> meter -> new CutFunctionCompiler(order.trace(), meter).of(it).times(sign)),
+        preparing);
     // The solver's cuts soon pass the schedule's, which then can only matter for a tolerance.
     if (!tolerance.isNone()) {
       best = ScheduleFollower.improve(best, windows, written, following);
@@ -90,7 +92,8 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     var windows = new TickWindows(order, sizes);
     var written =
         new WrittenStretches(
-            windows, (box, meter) -> writtenOut(negation, false, box, meter), false, preparing);
+            windows, (box, meter) -> writtenOut(negation, false, box, meter), false);
+    written.writeAll(Optional.empty(), preparing);
     return new GateSolver(windows, written, solving).prove();
   }
 

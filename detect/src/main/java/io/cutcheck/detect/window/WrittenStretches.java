@@ -6,8 +6,10 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.Collection;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * A question as a function on each stretch of ticks. It is written out for the whole run if that is
@@ -46,15 +48,30 @@ final class WrittenStretches {
    *     out cuts that are no better than others
    */
   WrittenStretches(
-      TickWindows windows,
-      BiFunction<CutBox, Meter, CutFunction> writer,
-      boolean trims,
-      Meter meter) {
+      TickWindows windows, BiFunction<CutBox, Meter, CutFunction> writer, boolean trims) {
     this.windows = windows;
     this.writer = writer;
     this.trims = trims;
     mostEvents = windows.sizes().mostWritten();
     partsLeft = (long) (windows.sizes().keptPartsPerEvent() * windows.order().events().count());
+  }
+
+  /**
+   * Call it once, before any thread shares this.
+   *
+   * @param whole a quicker way to the function on all cuts
+   */
+  void writeAll(Optional<Function<Meter, CutFunction>> whole, Meter meter) {
+    try {
+      if (whole.isPresent()) {
+        CutBox box = CutBox.whole(windows.order().events());
+        divide(windows.whole(), new BoxFunction(box, whole.get().apply(meter)), true, meter);
+        widestPiece = box.openEvents();
+        return;
+      }
+    } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
+      // Pieces may fit.
+    }
     priceOneStretch(meter);
     write(windows.whole(), meter);
   }

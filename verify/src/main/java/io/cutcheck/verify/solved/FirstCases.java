@@ -3,7 +3,12 @@ package io.cutcheck.verify.solved;
 import io.cutcheck.maxsat.Instance;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -17,6 +22,8 @@ final class FirstCases {
   private static final int MOST_MEMBERS = 16384;
   private static final int SPARE_PART = 8;
 
+  private record Member(int literal, long weight, int rank) {}
+
   private final Gates gates;
   private final Predicate<IntList> clash;
 
@@ -29,17 +36,22 @@ final class FirstCases {
    * A sum that must nearly all be true to reach the level is refuted sooner as it is.
    *
    * @param clash is true only of literals that are never all true
+   * @param rank orders the cases by their newest inputs, if there is an "or", so that cliques lie
+   *     together
    */
   static WeightedLiterals of(
-      WeightedLiterals sum, long level, Gates gates, Predicate<IntList> clash) {
+      WeightedLiterals sum,
+      long level,
+      Gates gates,
+      Predicate<IntList> clash,
+      IntUnaryOperator rank) {
     Instance.Weighted members = sum.literals();
     long spare = Math.subtractExact(members.total(), Math.subtractExact(level, sum.constant()));
     if (spare < members.total() / SPARE_PART) {
       return sum;
     }
     var splitter = new FirstCases(gates, clash);
-    var result = new WeightedLiterals();
-    result.add(Gates.TRUE, sum.constant());
+    List<Member> all = new ArrayList<>();
     int room = MOST_MEMBERS - members.literals().length;
     for (int at = 0; at < members.literals().length && room >= 0; at++) {
       IntList cases = splitter.disjuncts(members.literals()[at]);
@@ -49,10 +61,28 @@ final class FirstCases {
       for (int next = 0; next < cases.size(); next++) {
         noEarlier =
             next == 0 || areApart ? noEarlier : gates.and(noEarlier, cases.getInt(next - 1) ^ 1);
-        result.add(gates.and(noEarlier, cases.getInt(next)), members.weights()[at]);
+        int one = cases.getInt(next);
+        int place = rank.applyAsInt(splitter.newestInput(areApart ? members.literals()[at] : one));
+        all.add(new Member(gates.and(noEarlier, one), members.weights()[at], place));
       }
     }
+    var result = new WeightedLiterals();
+    result.add(Gates.TRUE, sum.constant());
+    if (Arrays.stream(members.literals()).anyMatch(splitter::hasOr)) {
+      all.sort(Comparator.comparingInt(Member::rank));
+    }
+    all.forEach(it -> result.add(it.literal, it.weight));
     return room >= 0 ? result : sum;
+  }
+
+  private IntList flattened(int literal) {
+    return Objects.requireNonNullElse(gates.conjunctsOf(literal), IntList.of(literal));
+  }
+
+  private int newestInput(int literal) {
+    IntList inputs = gates.conjunctsOf(literal & ~1);
+    inputs = inputs == null ? gates.chainOf(literal | 1) : inputs;
+    return inputs == null ? literal : newestInput(inputs.getInt(inputs.size() - 1));
   }
 
   /** Without one, the cases are stretches of chains, of which no two are true at once. */
@@ -89,7 +119,7 @@ final class FirstCases {
     if (at == chosen.length) {
       IntList all = new IntArrayList();
       for (int literal : chosen) {
-        all.addAll(Objects.requireNonNullElse(gates.conjunctsOf(literal), IntList.of(literal)));
+        all.addAll(flattened(literal));
       }
       if (all.size() > FEW_COMBINATIONS || !clash.test(all)) {
         found.add(gates.and(chosen));

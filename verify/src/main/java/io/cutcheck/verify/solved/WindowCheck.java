@@ -8,8 +8,12 @@ import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.TermBuilder;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Encodes one window, has it solved, and believes only a replayed proof or an evaluated cut. */
 final class WindowCheck {
@@ -17,6 +21,10 @@ final class WindowCheck {
 
   /** The solver divides its effort between its methods, so it starts afresh with ever more. */
   private static final long FIRST_EFFORT = 800_000;
+
+  // There is one objective, so the wide sums of an "or" are taken one by one, if they are few.
+  private static final int WIDE = 16;
+  private static final int FEW_CASES = 32;
 
   private WindowCheck() {}
 
@@ -26,6 +34,21 @@ final class WindowCheck {
    * @throws Gates.Overfull if the window is too large
    */
   static Optional<int[]> trueCut(GroundTerm condition, CutInterval window, Meter meter) {
+    List<GroundTerm> cases = new ArrayList<>();
+    List<GroundTerm> narrow = new ArrayList<>();
+    for (GroundTerm disjunct : condition.disjuncts()) {
+      (disjunct.conjuncts().stream().anyMatch(it -> addends(it) > WIDE) ? cases : narrow)
+          .add(disjunct);
+    }
+    if (!narrow.isEmpty()) {
+      cases.add(new TermBuilder(meter).extreme(true, narrow));
+    }
+    return (cases.size() > FEW_CASES ? Stream.of(condition) : cases.stream())
+        .flatMap(it -> solved(it, window, meter).stream())
+        .findFirst();
+  }
+
+  private static Optional<int[]> solved(GroundTerm condition, CutInterval window, Meter meter) {
     var gates = new Gates(meter);
     var events = new WindowEvents(window, gates);
     var terms = new TermEncoding(gates, events);
@@ -44,7 +67,7 @@ final class WindowCheck {
         gates.clause(terms.atLeast(conjunct, 1));
       }
     }
-    objective = FirstCases.of(objective, level, gates, events::clash);
+    objective = FirstCases.of(objective, level, gates, events::clash, events::processOf);
     events.addOrder();
     Instance instance = gates.instance(objective.literals());
     long wanted = Math.subtractExact(level, objective.constant());

@@ -84,6 +84,12 @@ final class WindowEvents {
     return literals[place];
   }
 
+  /** The process of the literal's event, or -1 for another literal. */
+  int processOf(int literal) {
+    int place = places.getOrDefault(literal & ~1, NONE);
+    return place == NONE ? NONE : processes[place];
+  }
+
   /** Whether the literals ask for an event, and against it or an earlier one of its process. */
   boolean clash(IntList together) {
     for (int one = 0; one < together.size(); one++) {

@@ -48,7 +48,7 @@ class GatesTest {
       WeightedLiterals sum =
           seed % 2 == 0
               ? total.sum
-              : FirstCases.of(total.sum, total.sum.constant(), gates, _ -> false);
+              : FirstCases.of(total.sum, total.sum.constant(), gates, _ -> false, _ -> -1);
       Instance free = gates.instance(sum.literals());
       for (int bits = 0; bits < 1 << INPUTS; bits++) {
         List<int[]> clauses = new ArrayList<>(free.clauses());
@@ -74,7 +74,8 @@ class GatesTest {
       sum.add(gates.or(IntStream.range(0, cases).map(_ -> gates.fresh()).toArray()), 1);
       int[] others = IntStream.range(0, 16381).map(_ -> gates.fresh()).toArray();
       Arrays.stream(others).forEach(it -> sum.add(it, 1));
-      assertThat(FirstCases.of(sum, 0, gates, _ -> false).literals().literals()).endsWith(others);
+      assertThat(FirstCases.of(sum, 0, gates, _ -> false, _ -> -1).literals().literals())
+          .endsWith(others);
     }
   }
 

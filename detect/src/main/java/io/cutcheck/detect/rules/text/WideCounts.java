@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * joins and bounds do better than windows, and so does factoring on a count of all pairs. A sum of
  * conditional values is like a count.
  */
-final class WideCounts {
+public final class WideCounts {
+  private static final String OBSTACLE = "it is a count for the windows";
   private static final int SAMPLES = 3;
   private static final int SEVERAL = 2;
   private static final int ADDENDS_PER_PROCESS = 8;
@@ -42,7 +43,15 @@ final class WideCounts {
       return Optional.empty();
     }
     Formula passes = new Formula.Compare(relation, sum, new Term.Constant(number.value()));
-    return Optional.of(Conclusion.open(goal.order(), passes, "it is a count for the windows"));
+    return Optional.of(Conclusion.open(goal.order(), passes, OBSTACLE));
+  }
+
+  /** The peak's expression as it has been written out, if it was left to the windows here. */
+  public static Optional<Term> termOf(Conclusion conclusion) {
+    return conclusion instanceof Conclusion.Open(_, Formula.Compare passes, String obstacle, _)
+            && OBSTACLE.equals(obstacle)
+        ? Optional.of(passes.left())
+        : Optional.empty();
   }
 
   private static boolean isLong(Term.Sum sum, PlanningContext context) {
