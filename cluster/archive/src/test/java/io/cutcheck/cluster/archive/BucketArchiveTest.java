@@ -222,9 +222,7 @@ class BucketArchiveTest {
         });
   }
 
-  /**
-   * Only the loss of the very last block can't be seen here. Nodes' knownPositions are for that.
-   */
+  /** Only the loss of the very last block can't be seen here. What nodes have heard shows that. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void afterDamageToAnyObjectARebuildFindsAllOrSaysThatItMayNot(boolean deletes) {
