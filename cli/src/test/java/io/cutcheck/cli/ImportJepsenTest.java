@@ -199,6 +199,23 @@ class ImportJepsenTest {
     assertThat(imported.err()).contains("history");
   }
 
+  /** It is read in pieces, unless a value or the whole goes on over a line's end. */
+  @ParameterizedTest
+  @CsvSource({"'', nil, ''", "'', '\"}\\n\"', ''", "[, nil, ]"})
+  void aLongHistoryHasEachEntryOnce(String opening, String error, String closing)
+      throws IOException {
+    StringBuilder text = new StringBuilder(opening);
+    for (int index = 0; index < 20_000; index++) {
+      text.append(
+          "{:index %d, :process 0, :type :%s, :f :write, :value 1, :error %s}\n"
+              .formatted(index, index % 2 == 0 ? "invoke" : "ok", error.replace("\\n", "\n"))
+              .repeat(3));
+    }
+    Ran imported =
+        importing(Files.writeString(folder.resolve("history.edn"), text + closing), null);
+    assertThat(imported.out() + imported.err()).contains("10000 operations").doesNotContain("note");
+  }
+
   @Test
   void theReportOfAModelIsVerifiedWithoutItsSuite() throws IOException {
     importing(

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import us.bpsm.edn.Keyword;
 import us.bpsm.edn.TaggedValue;
 
@@ -31,8 +30,7 @@ final class EdnValues {
       case String it -> '"' + it.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
       case Set<?> it ->
           it.stream().map(EdnValues::text).sorted().collect(Collectors.joining(" ", "#{", "}"));
-      case Collection<?> it ->
-          it.stream().map(EdnValues::text).collect(Collectors.joining(" ", "[", "]"));
+      case Collection<?> it -> appendAll(new StringBuilder(), it).toString();
       case Map<?, ?> it ->
           it.entrySet().stream()
               .map(entry -> text(entry.getKey()) + " " + text(entry.getValue()))
@@ -40,6 +38,21 @@ final class EdnValues {
               .collect(Collectors.joining(", ", "{", "}"));
       case Object it -> it.toString();
     };
+  }
+
+  private static StringBuilder appendAll(StringBuilder text, Collection<?> items) {
+    String before = "";
+    text.append('[');
+    for (Object item : items) {
+      text.append(before);
+      before = " ";
+      switch (item) {
+        case Long number -> text.append((long) number);
+        case List<?> inner -> appendAll(text, inner);
+        case null, default -> text.append(text(item));
+      }
+    }
+    return text.append(']');
   }
 
   /** For a message. */
@@ -50,9 +63,9 @@ final class EdnValues {
         : text;
   }
 
-  /** Whether every one of them is an integer that a log can hold, and none is 0. */
-  static boolean areNonZeroIntegers(Stream<Object> values) {
-    return values.allMatch(it -> it == null || it instanceof Long number && number != 0);
+  /** Whether it is nil, or an integer other than 0 that a log can hold. */
+  static boolean isNonZeroInteger(Object value) {
+    return value == null || value instanceof Long number && number != 0;
   }
 
   /** As a variable has it, where nil is the zero. */

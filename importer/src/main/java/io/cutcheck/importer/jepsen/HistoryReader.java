@@ -8,16 +8,20 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cutcheck.importer.ImportException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import us.bpsm.edn.EdnException;
 import us.bpsm.edn.Keyword;
+import us.bpsm.edn.parser.CollectionBuilder;
 import us.bpsm.edn.parser.Parseable;
 import us.bpsm.edn.parser.Parser;
 import us.bpsm.edn.parser.Parsers;
@@ -31,12 +35,50 @@ final class HistoryReader {
   private static final Pattern LINE =
       Pattern.compile(
           "(?:^|\\s)([0-9]{1,18}|:nemesis)\\s++:(invoke|ok|fail|info)\\s++(\\S++)\\s*+(.*)");
-  private static final Parser PARSER = Parsers.newParser(Parsers.defaultConfiguration());
+  private static final Parser PARSER =
+      Parsers.newParser(Parsers.newParserConfigBuilder().setVectorFactory(TightList::new).build());
+
+  /** About so many characters of EDN are one thread's task. */
+  private static final int PIECE = 1 << 18;
+
+  /** The parts of an entry that are read. */
+  private enum EntryPart {
+    INDEX,
+    TYPE,
+    PROCESS,
+    F,
+    KEY,
+    VALUE,
+    ERROR;
+
+    private final String word = name().toLowerCase(Locale.ROOT);
+    private final Keyword keyword = Keyword.newKeyword(word);
+
+    Object of(Map<?, ?> entry) {
+      Object value = entry.get(keyword);
+      return value == null ? entry.get(word) : value;
+    }
+  }
+
+  /** Millions of short vectors are kept, so each takes no more room than it needs. */
+  private static final class TightList implements CollectionBuilder {
+    private final List<Object> items = new ArrayList<>();
+
+    @Override
+    public void add(Object item) {
+      items.add(item);
+    }
+
+    @Override
+    public Object build() {
+      return Arrays.asList(items.toArray());
+    }
+  }
 
   private final String source;
   private final List<HistoryEntry> entries = new ArrayList<>();
-  private final Map<String, Keyword> keywords = new HashMap<>();
   private final Map<Object, String> words = new HashMap<>();
+  private Map<?, ?> first = Map.of();
   private Map<?, ?> previous = Map.of();
 
   /** It knows how far the parser has come. */
@@ -76,7 +118,9 @@ final class HistoryReader {
       if (JSON.matcher(text).lookingAt()) {
         reader.readJson(text);
       } else if (EDN.matcher(text).lookingAt()) {
-        reader.readEdn(text);
+        if (!reader.readEdnInPieces(text)) {
+          reader.readEdn(text, true);
+        }
       } else {
         reader.readLines(text);
       }
@@ -135,13 +179,49 @@ final class HistoryReader {
     }
   }
 
-  private void readEdn(String text) throws ImportException {
+  /**
+   * Reads a history of one entry a line on all cores. If each piece is whole entries, none began
+   * inside a value. False otherwise, and then nothing is read.
+   */
+  private boolean readEdnInPieces(String text) {
+    List<Integer> starts = new ArrayList<>(List.of(0));
+    while (starts.getLast() < text.length()) {
+      int end = text.indexOf("}\n", starts.getLast() + PIECE);
+      starts.add(end < 0 ? text.length() : end + 2);
+    }
+    List<Optional<HistoryReader>> pieces =
+        IntStream.range(1, starts.size())
+            .parallel()
+            .mapToObj(at -> ofPiece(text.substring(starts.get(at - 1), starts.get(at))))
+            .toList();
+    if (pieces.contains(Optional.<HistoryReader>empty())) {
+      return false;
+    }
+    for (HistoryReader piece : pieces.stream().map(Optional::orElseThrow).toList()) {
+      entries.addAll(
+          piece.entries.subList(isCopy(piece.first, previous) ? 1 : 0, piece.entries.size()));
+      previous = piece.entries.isEmpty() ? previous : piece.previous;
+    }
+    return true;
+  }
+
+  private Optional<HistoryReader> ofPiece(String text) {
+    HistoryReader piece = new HistoryReader(source);
+    try {
+      piece.readEdn(text, false);
+      return Optional.of(piece);
+    } catch (ImportException | StackOverflowError _) {
+      return Optional.empty();
+    }
+  }
+
+  private void readEdn(String text, boolean isWhole) throws ImportException {
     TextCursor cursor = new TextCursor(text);
     try {
       for (Object value = PARSER.nextValue(cursor);
           !Parser.END_OF_INPUT.equals(value);
           value = PARSER.nextValue(cursor)) {
-        if (value instanceof List<?> && !entries.isEmpty()) {
+        if (value instanceof List<?> && !(isWhole && entries.isEmpty())) {
           throw new ImportException(
               "%s:%d: a second history ends here; import each by itself"
                   .formatted(source, cursor.line()));
@@ -158,37 +238,36 @@ final class HistoryReader {
   }
 
   private void add(Object value) throws ImportException {
-    String place = source + ": entry ";
     if (!(value instanceof Map<?, ?> entry)) {
-      throw new ImportException(place + entries.size() + " is no map: " + EdnValues.excerpt(value));
-    }
-    boolean isCopy =
-        part(entry, "index") != null
-            && Objects.equals(part(entry, "index"), part(previous, "index"))
-            && entry.equals(previous);
-    previous = entry;
-    HistoryEntry.Type type = typeOf(EdnValues.word(part(entry, "type")));
-    if (type == null || part(entry, "process") == null) {
       throw new ImportException(
-          place
+          source + ": entry " + entries.size() + " is no map: " + EdnValues.excerpt(value));
+    }
+    boolean isCopy = isCopy(entry, previous);
+    first = entries.isEmpty() ? entry : first;
+    previous = entry;
+    HistoryEntry.Type type = typeOf(EdnValues.word(EntryPart.TYPE.of(entry)));
+    if (type == null || EntryPart.PROCESS.of(entry) == null) {
+      throw new ImportException(
+          source
+              + ": entry "
               + entries.size()
               + " needs a process, and a type of invoke, ok, fail or info: "
               + EdnValues.excerpt(entry));
     } else if (!isCopy) {
       entries.add(
           new HistoryEntry(
-              part(entry, "process"),
+              EntryPart.PROCESS.of(entry),
               type,
-              function(part(entry, "f")),
-              part(entry, "key"),
-              part(entry, "value"),
-              part(entry, "error")));
+              function(EntryPart.F.of(entry)),
+              EntryPart.KEY.of(entry),
+              EntryPart.VALUE.of(entry),
+              EntryPart.ERROR.of(entry)));
     }
   }
 
-  private Object part(Map<?, ?> entry, String name) {
-    Object value = entry.get(keywords.computeIfAbsent(name, Keyword::newKeyword));
-    return value == null ? entry.get(name) : value;
+  private static boolean isCopy(Map<?, ?> entry, Map<?, ?> before) {
+    Object index = EntryPart.INDEX.of(entry);
+    return index != null && index.equals(EntryPart.INDEX.of(before)) && entry.equals(before);
   }
 
   private String function(Object value) {

@@ -48,7 +48,7 @@ record IsolationLevel(String name, Strength strength, String order) {
   }
 
   /** The suite of transactions, for this level. */
-  String fill(String suite, int transactions) {
+  String fill(String suite, List<ClientCall> calls) {
     List<String> forbidden = new ArrayList<>(List.of("duplicate-elements", "garbage-read"));
     List<String> edges = new ArrayList<>(List.of("ww"));
     if (isAtLeast(Strength.READ_COMMITTED)) {
@@ -75,8 +75,11 @@ record IsolationLevel(String name, Strength strength, String order) {
         .replace("$LEVEL", name)
         .replace("$FORBIDDEN", inToml(forbidden))
         .replace("$KINDS", inToml(edges))
+        .replace(
+            "$ENTRIES",
+            Integer.toString(1 + calls.stream().mapToInt(ClientCall::ended).max().orElse(0)))
         .replace("$GRAPH", cycle)
-        .replace("$NAMES", names(transactions <= MOST_FOR_G_SINGLE));
+        .replace("$NAMES", names(calls.size() <= MOST_FOR_G_SINGLE));
   }
 
   /** An expression for the name of the simplest cycle, given that a forbidden one exists. */

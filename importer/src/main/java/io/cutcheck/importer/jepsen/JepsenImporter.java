@@ -41,7 +41,9 @@ public record JepsenImporter(
     Path file = Files.isDirectory(input) ? historyIn(input) : input;
     List<HistoryEntry> entries = HistoryReader.read(file.toString(), textOf(file));
     try {
-      return write(JepsenHistory.of(entries), folder);
+      JepsenHistory history = JepsenHistory.of(entries);
+      entries.clear();
+      return write(history, folder);
     } catch (ImportException e) {
       throw new ImportException(file + ": " + e.getMessage());
     } catch (UncheckedIOException e) {
@@ -85,7 +87,7 @@ public record JepsenImporter(
       default -> {
         IsolationLevel wanted = IsolationLevel.named(level.orElse("strict-serializable"));
         new TransactionLogs(history, run, wanted).write(chosen == Workload.LIST_APPEND);
-        return wanted.fill(chosen.suite(), history.calls().size());
+        return wanted.fill(chosen.suite(), history.calls());
       }
     }
     return chosen.suite();

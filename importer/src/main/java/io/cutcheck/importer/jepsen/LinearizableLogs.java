@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Logs the workloads that are judged by linearizability. A completion has all of its operation. */
 record LinearizableLogs(JepsenHistory history, RunFolder run) {
@@ -26,9 +25,12 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
       }
     }
     boolean integers =
-        EdnValues.areNonZeroIntegers(
-            Stream.concat(
-                Stream.of(initial), history.calls().stream().flatMap(LinearizableLogs::valuesOf)));
+        EdnValues.isNonZeroInteger(initial)
+            && history.calls().stream()
+                .allMatch(
+                    it ->
+                        EdnValues.isNonZeroInteger(valueOf(it))
+                            && EdnValues.isNonZeroInteger(oldOf(it)));
     Set<String> absent = initial == null ? Set.of() : absentAtFirst();
     Object zero = EdnValues.logged(null, integers);
     run.declare("key", "", "value", zero, "old", zero);
@@ -40,32 +42,18 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
         "cas");
     run.logCalls(
         (call, log) -> {
-          List<Object> values = valuesOf(call).map(it -> EdnValues.logged(it, integers)).toList();
+          Object value = EdnValues.logged(valueOf(call), integers);
+          Object old = EdnValues.logged(oldOf(call), integers);
           if (call.is("read") && !call.isOk()) {
             log.add(call.ended(), call.label(), null);
           } else if (!call.is("cas")) {
-            RunFolder.complete(call, log, "key", call.keyText(), "value", values.getFirst());
+            RunFolder.complete(call, log, "key", call.keyText(), "value", value);
           } else if (call.outcome() == Type.FAIL
               && call.error() != null
               && MISMATCH.matcher(EdnValues.text(call.error())).matches()) {
-            log.add(
-                call.ended(),
-                "mismatch cas",
-                null,
-                "key",
-                call.keyText(),
-                "old",
-                values.getFirst());
+            log.add(call.ended(), "mismatch cas", null, "key", call.keyText(), "old", old);
           } else {
-            RunFolder.complete(
-                call,
-                log,
-                "key",
-                call.keyText(),
-                "old",
-                values.getFirst(),
-                "value",
-                values.getLast());
+            RunFolder.complete(call, log, "key", call.keyText(), "old", old, "value", value);
           }
         });
   }
@@ -79,7 +67,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
     Map<String, Integer> shownAt = new HashMap<>();
     Set<String> absent = new HashSet<>();
     for (ClientCall call : history.calls()) {
-      boolean isNil = valuesOf(call).toList().getLast() == null;
+      boolean isNil = valueOf(call) == null;
       if (isNil && !call.is("read") && call.outcome() != Type.FAIL) {
         return Set.of();
       } else if (call.isOk() && !isNil) {
@@ -99,10 +87,15 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
     return absent;
   }
 
-  private static Stream<Object> valuesOf(ClientCall call) {
+  /** What it finds or stores; for a compare-and-set, the latter. */
+  private static Object valueOf(ClientCall call) {
     return call.is("cas")
-        ? ((List<?>) call.argument()).stream().map(it -> it)
-        : Stream.of(call.is("read") ? call.result() : call.argument());
+        ? ((List<?>) call.argument()).getLast()
+        : call.is("read") ? call.result() : call.argument();
+  }
+
+  private static Object oldOf(ClientCall call) {
+    return call.is("cas") ? ((List<?>) call.argument()).getFirst() : null;
   }
 
   /**

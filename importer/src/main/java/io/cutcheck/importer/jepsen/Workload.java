@@ -70,22 +70,27 @@ public enum Workload {
   private boolean suits(List<ClientCall> calls) {
     Stream<Object> found =
         calls.stream().filter(it -> it.is("read")).map(ClientCall::result).filter(it -> it != null);
-    Stream<String> steps =
-        calls.stream()
-            .flatMap(it -> it.argument() instanceof List<?> all ? all.stream() : Stream.empty())
-            .map(
-                it ->
-                    it instanceof List<?> step && !step.isEmpty()
-                        ? EdnValues.word(step.getFirst())
-                        : "");
     return switch (this) {
       case SET -> found.allMatch(Collection.class::isInstance);
       case COUNTER -> found.allMatch(Number.class::isInstance);
       case BANK -> found.allMatch(Map.class::isInstance);
-      case LIST_APPEND -> steps.noneMatch("w"::equals);
-      case RW_REGISTER -> steps.noneMatch("append"::equals);
+      case LIST_APPEND -> !hasStep(calls, "w");
+      case RW_REGISTER -> !hasStep(calls, "append");
       default -> true;
     };
+  }
+
+  private static boolean hasStep(List<ClientCall> calls, String word) {
+    for (ClientCall call : calls) {
+      for (Object item : call.argument() instanceof List<?> all ? all : List.of()) {
+        if (item instanceof List<?> step
+            && !step.isEmpty()
+            && EdnValues.word(step.getFirst()).equals(word)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**
