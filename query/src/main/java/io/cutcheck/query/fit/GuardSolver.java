@@ -10,9 +10,11 @@ import io.cutcheck.query.Relation;
 import io.cutcheck.trace.Field;
 import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Messages;
+import io.cutcheck.trace.Strings;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Variable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,16 +158,17 @@ final class GuardSolver {
     Messages messages = trace.messages();
     IntPredicate ofItsKind = kindTest(name);
     boolean lostToo = stage != Expr.MessageStage.RECEIVED;
-    return anyScattered(
-        messages.count(),
-        message -> {
-          if (message % BLOCK == 0) {
-            evaluator.charge();
-          }
-          return ofItsKind.test(message)
-              && (lostToo || messages.receiveEvent(message) != Messages.LOST)
-              && test.test(message);
-        });
+    return ofItsKind != null
+        && anyScattered(
+            messages.count(),
+            message -> {
+              if (message % BLOCK == 0) {
+                evaluator.charge();
+              }
+              return ofItsKind.test(message)
+                  && (lostToo || messages.receiveEvent(message) != Messages.LOST)
+                  && test.test(message);
+            });
   }
 
   /**
@@ -185,21 +188,33 @@ final class GuardSolver {
 
   /**
    * Most guards on a message start like {@code m.kind == "pay"}. Reading that from its column
-   * spares the evaluator all the other messages.
+   * spares the evaluator all the other messages. Null if the run has no such string.
    */
   private IntPredicate kindTest(ScopedName message) {
     for (Guard guard : guards) {
-      if (guard.condition()
-              instanceof
-              Expr.Comparison(var relation, Expr.FieldOf read, Expr.StringLiteral kind, _)
-          && (relation == Relation.EQUAL) == guard.truth()
+      if (kindsIn(guard)
+              instanceof Expr.InList(Expr.FieldOf read, List<Expr> kinds, boolean negated, _)
+          && negated != guard.truth()
           && guard.scope().find(read.message()) == message
-          && trace.fields().get(read.field()) instanceof Field field) {
-        int code = trace.strings().codeOf(kind.value());
-        return candidate -> field.valueOf(candidate) == code;
+          && trace.fields().get(read.field()) instanceof Field field
+          && Lists.all(kinds, Expr.StringLiteral.class::isInstance)) {
+        BitSet codes = new BitSet();
+        kinds.stream()
+            .mapToInt(it -> trace.strings().codeOf(((Expr.StringLiteral) it).value()))
+            .filter(code -> code != Strings.ABSENT)
+            .forEach(codes::set);
+        return codes.isEmpty() ? null : candidate -> codes.get((int) field.valueOf(candidate));
       }
     }
     return _ -> true;
+  }
+
+  /** With {@code ==} or {@code !=} as a list of one. */
+  private static Expr kindsIn(Guard guard) {
+    return guard.condition()
+            instanceof Expr.Comparison(var relation, Expr left, Expr.StringLiteral kind, var span)
+        ? new Expr.InList(left, List.of(kind), relation != Relation.EQUAL, span)
+        : guard.condition();
   }
 
   private boolean equalsItsPartner(ScopedName name) {
