@@ -25,10 +25,15 @@ record DeadEndReason(Trace trace, Question question, DeadEnd deadEnd) {
     sentences.add(
         "The key %s is not linearizable: no order allows %s."
             .formatted(key.inWords(), describe(blocked, around)));
-    sentences.add(opening());
-    deadEnd.last().forEach(it -> sentences.add("  " + describe(it, around)));
-    sentences.add(
-        "Then the key holds %s, and %s can't follow.".formatted(deadEnd.held(), blocked.text()));
+    if (deadEnd.length() == DeadEnd.NO_ORDER) {
+      sentences.add(
+          "Nothing that is under way by then can leave the key in a state that allows it.");
+    } else {
+      sentences.add(opening());
+      deadEnd.last().forEach(it -> sentences.add("  " + describe(it, around)));
+      sentences.add(
+          "Then the key holds %s, and %s can't follow.".formatted(deadEnd.held(), blocked.text()));
+    }
     List<Integer> faults = around.faultsUpTo(blocked.answer());
     sentences.addAll(around.inWords(faults));
     sentences.add(closing());

@@ -5,6 +5,7 @@ import io.cutcheck.detect.graph.Anomaly;
 import io.cutcheck.detect.graph.KeyFailure;
 import io.cutcheck.detect.graph.WholeQueryAnswer;
 import io.cutcheck.detect.search.Budget;
+import io.cutcheck.detect.search.Workers;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Fit;
 import io.cutcheck.query.GraphNode;
@@ -18,6 +19,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Proof;
+import io.cutcheck.trace.ParallelTasks;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
@@ -26,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -39,12 +42,12 @@ record WholeQueryVerdict(
     Question question,
     Fit fit,
     CheckOptions options) {
+  private static final int FEWEST_EVENTS_FOR_A_THREAD = 1 << 16;
+
   Verdict verdict() {
     Trace trace = certifier.trace();
     Budget budget = options.budgetFor(question, trace);
-    WholeQueryAnswer answer =
-        detector.judge(
-            fit.query(), question.skew(), budget, options.workers().spillingTo(options.spill()));
+    WholeQueryAnswer answer = judged(budget);
     Meter meter = certifier.meter(budget.remaining(), options.safePoint());
     Outcome outcome = answer.outcome();
     if (outcome instanceof Outcome.Invalid invalid) {
@@ -122,6 +125,22 @@ record WholeQueryVerdict(
                   .orElse(reason));
     }
     return checker.withCause(verdict, question, binding, options);
+  }
+
+  /** With a spare thread, the checker lists a long history meanwhile. */
+  private WholeQueryAnswer judged(Budget budget) {
+    Workers workers = options.workers().spillingTo(options.spill());
+    var answer = new AtomicReference<WholeQueryAnswer>();
+    List<Runnable> tasks = new ArrayList<>();
+    tasks.add(() -> answer.set(detector.judge(fit.query(), question.skew(), budget, workers)));
+    if (workers.ownThreads() > 1
+        && options.certify()
+        && question.skew().isBounded()
+        && certifier.trace().events().count() > FEWEST_EVENTS_FOR_A_THREAD) {
+      tasks.add(() -> certifier.verifier().prepare(question, options.safePoint()));
+    }
+    new ParallelTasks(tasks.size()).run(tasks);
+    return answer.get();
   }
 
   private static Outcome withoutSchedules(Outcome outcome) {

@@ -34,7 +34,7 @@ class EngineNameTest {
       Map.of("2.1", 2055267270L, "3.0", 2055267270L, "3.1", 2055267270L, "4.0", 2055267270L);
 
   private static final Map<String, Long> CHECKSUMS_OF_GRAPHS =
-      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 3154968204L);
+      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 1313548643L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;

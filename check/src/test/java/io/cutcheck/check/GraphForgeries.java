@@ -82,6 +82,10 @@ final class GraphForgeries {
     add(question);
     Verdict verdict = subject.checker().check(question, WITH_PROOFS);
     int events = subject.trace().events().count();
+    if (verdict.status() == Status.HELD
+        || verdict.status() == Status.INVALID && !question.skew().isBounded()) {
+      addWithOrdersThatWork(question);
+    }
     for (Outcome outcome :
         verdict.status().isDecided()
             ? opposites(question, verdict).limit(2).toList()
@@ -91,12 +95,41 @@ final class GraphForgeries {
         Derivation steps =
             outcome instanceof Outcome.Held
                 ? new Derivation.OrdersSearched(
-                    random.nextBoolean(), random.nextInt(events), Arrays.copyOf(places, tries))
+                    Derivation.Repeats.values()[(tries + events) % 3],
+                    random.nextInt(events),
+                    Arrays.copyOf(places, tries))
                 : new Derivation.OperationOrders(
                     new long[0], tries == 0 ? IntStream.range(0, events).toArray() : places);
         claim(question, outcome, Proof.of(steps), false);
       }
     }
+  }
+
+  /**
+   * A pass by the timestamps, with orders that do in some other schedule, or with parts of those.
+   */
+  private void addWithOrdersThatWork(Question question) {
+    Question lenient =
+        question.withQuery(
+            question.query().asking(Modality.DEFINITELY, question.query().predicate()));
+    Outcome pass =
+        question.query().modality() == Modality.POSSIBLY
+            ? new Outcome.NeverHeld("forged", "")
+            : new Outcome.Avoidable("forged", Optional.empty());
+    int[] inTurn = IntStream.range(0, subject.trace().events().count()).toArray();
+    List<int[]> orders = new ArrayList<>();
+    IntStream.range(0, inTurn.length).forEach(length -> orders.add(Arrays.copyOf(inTurn, length)));
+    for (String skew : List.of("0", "inf")) {
+      Verdict donor =
+          relative.checker().check(lenient.withSkew(ClockSkew.parse(skew)), WITH_PROOFS);
+      switch (proofOf(donor).derivation()) {
+        case Derivation.OperationOrders it -> orders.add(it.operations());
+        case Derivation.TimestampOrders it -> orders.add(it.operations());
+        case null, default -> orders.add(new int[] {0, 0, 0});
+      }
+    }
+    orders.forEach(
+        order -> claim(question, pass, Proof.of(new Derivation.TimestampOrders(order)), false));
   }
 
   private void add(Question question) {

@@ -2,6 +2,7 @@ package io.cutcheck.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -24,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Histories of any register, queue or model, against brute force and against the checker. */
 class HistoriesTest {
@@ -61,6 +64,7 @@ class HistoriesTest {
           Verdict bare = GraphFormsTest.throughJson(checker.check(question, CheckOptions.DEFAULT));
           assertThat(new Verifier(trace).verify(bare, false).isRefused()).isFalse();
         });
+    assertThat(seen).contains("timestamps possibly", "timestamps definitely");
     for (String kind : Set.of("register", "queue", "model")) {
       assertThat(seen)
           .contains(
@@ -88,9 +92,12 @@ class HistoriesTest {
             if (verdict.toJson().matches("(?s).*\"anchor\":[0-9].*")) {
               seen.add("an anchor");
             }
+            if (verdict.toJson().contains("\"repeating\":\"all\"")) {
+              seen.add("a sweep");
+            }
           }
         });
-    assertThat(seen).contains("an anchor");
+    assertThat(seen).contains("an anchor", "a sweep");
   }
 
   @Test
@@ -110,6 +117,32 @@ class HistoriesTest {
         .contains("leaves 64 bits, in the step that is called at a.jsonl:5");
   }
 
+  /** Only the order with both additions first leaves 64 bits, and the search has no need of it. */
+  @ParameterizedTest
+  @CsvSource({"4, INVALID", "0, AVOIDABLE"})
+  void soDoesOneInAnOrderThatIsNotNeeded(int skew, Status status) throws Exception {
+    String suite =
+        """
+        [model.tally]
+        init = { n = 0 }
+        "add(x)" = { set = { n = 'n + x' } }
+        [q]
+        query = 'definitely not linearizable(tally.add(0, e.x, prev(e), e) for e in events if e.x != 0)'
+        """;
+    String log = "{\"ts\":%d}\n{\"ts\":%<d,\"set\":{\"x\":%d}}\n";
+    long half = 1L << 62;
+    Map<String, String> logs =
+        Map.of(
+            "a.jsonl", log.formatted(1, half),
+            "b.jsonl", log.formatted(2, -half),
+            "c.jsonl", log.formatted(3, half));
+    Question question =
+        Suite.parse(suite).questions().getFirst().withSkew(ClockSkew.parse("" + skew));
+    Verdict verdict =
+        new Checker(Traces.read(RunSource.ofLogs("run", logs))).check(question, PROOFS);
+    assertThat(verdict.status()).isEqualTo(status);
+  }
+
   private void requireConfirmed(Trace trace, Question question, Verdict verdict) {
     if (verdict.status() != Status.INVALID) {
       assertThat(Certification.in(verdict)).as(verdict.toJson()).contains("confirmed in full");
@@ -119,6 +152,7 @@ class HistoriesTest {
           ((Tabular.NotLinearizable) question.query().predicate()).operations().getFirst().kind();
       String kind =
           first == Tabular.RowKind.STEP ? "model" : first.isOfQueue() ? "queue" : "register";
+      seen.add(verdict.outcome().method() + " " + question.query().modality().word());
       seen.add(String.join(" ", kind, question.query().modality().word(), verdict.status().word()));
     }
   }

@@ -93,6 +93,8 @@ class PlantedGraphBugsTest {
             "EveryScheduleFails",
             "MarksInPast",
             "KeyHistories",
+            "ScheduleHistories",
+            "TimestampSolver",
             "OrderSearch",
             "ScheduleSearch",
             "RegisterMachine",

@@ -30,6 +30,7 @@ import io.cutcheck.detect.search.Search;
 import io.cutcheck.detect.search.Workers;
 import io.cutcheck.detect.window.WindowSizes;
 import io.cutcheck.detect.window.WindowSolver;
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
@@ -98,7 +99,7 @@ public final class Detector {
 
   public Decision decide(Query asked, Budget budget, Workers workers) {
     Query query = new Statistics(trace).lowered(asked);
-    if (!query.hasTabularForm()) {
+    if (!query.hasTabularForm() && !GraphSolver.hasGuards(query)) {
       if (EngineLimits.WINDOWS_FIRST && query.modality() == Modality.POSSIBLY) {
         Decision forced = byWindows(query, budget.larger(), budget, workers);
         if (!(forced instanceof Decision.Incomplete)) {
@@ -172,12 +173,27 @@ public final class Detector {
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   WholeQueryAnswer judge(Query asked, Budget budget, Workers workers) {
-    Query query =
-        asked.predicate() instanceof Tabular.ForEach ? new Statistics(trace).lowered(asked) : asked;
+    if (asked.predicate() instanceof Tabular.NotLinearizable) {
+      return judgeHistory(asked, ClockSkew.UNBOUNDED, () -> this, budget, workers);
+    }
     try (var parts = new PartSearch(workers)) {
-      return query.predicate() instanceof Tabular.NotLinearizable form
-          ? HistorySolver.decide(query, form, contextOf(budget, parts))
-          : EachBindingSolver.decide(query, contextOf(budget, parts));
+      return EachBindingSolver.decide(
+          new Statistics(trace).lowered(asked), contextOf(budget, parts));
+    }
+  }
+
+  /**
+   * @param ticked gives the detector under the skew, which many histories never need
+   */
+  WholeQueryAnswer judgeHistory(
+      Query query, ClockSkew skew, Supplier<Detector> ticked, Budget budget, Workers workers) {
+    try (var parts = new PartSearch(workers)) {
+      return HistorySolver.decide(
+          query,
+          skew,
+          contextOf(budget, parts),
+          () -> ticked.get().contextOf(budget, parts),
+          workers.ownThreads());
     }
   }
 
@@ -358,7 +374,11 @@ public final class Detector {
           "search: no fast method takes this distinct or percentile, so it visits the cuts one by"
               + " one, and may end as incomplete");
     }
-    if (query.predicate().hasTabularForm()) {
+    if (GraphSolver.hasGuards(query) && !query.predicate().hasTabularForm()) {
+      return List.of(
+          "guard: asks each operand of the \"and\" by itself, in turn, until one is never true;"
+              + " explain one to see its rules");
+    } else if (query.predicate().hasTabularForm()) {
       return switch (query.predicate()) {
         case Tabular.NotLinearizable _ -> HistorySolver.summaries();
         case Tabular.ForEach _ -> List.of(EachBindingSolver.summary());

@@ -11,6 +11,7 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Question;
+import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.SafePoint;
@@ -79,7 +80,12 @@ public final class SkewAwareDetector {
 
   /** For a query that {@linkplain Query#judgesSchedules judges schedules}. */
   public WholeQueryAnswer judge(Query query, ClockSkew skew, Budget budget, Workers workers) {
-    return (ordersEvents(skew) ? under(skew) : unbounded).judge(query, budget, workers);
+    if (!ordersEvents(skew)) {
+      return unbounded.judge(query, budget, workers);
+    }
+    return query.predicate() instanceof Tabular.NotLinearizable
+        ? unbounded.judgeHistory(query, skew, () -> under(skew), budget, workers)
+        : under(skew).judge(query, budget, workers);
   }
 
   /** For a {@code finally}. */

@@ -123,8 +123,11 @@ public final class RandomGraphQueries {
               .formatted(random.of("", "not "), edges(), node());
       case 8 -> "%s and not reaches('c', 'b', %s)".formatted(condition(), edges());
       case 10 ->
-          "%s and %s and (%s and %s or cycle(%s))"
-              .formatted(condition(), condition(), condition(), condition(), edges());
+          random.chance(.6)
+              ? "%s and %s and (%s and %s or cycle(%s))"
+                  .formatted(condition(), condition(), condition(), condition(), edges())
+              : "(%s or %s) and (ended and %s or ended and %s)"
+                  .formatted(condition(), condition(), condition(), condition());
       case 9 -> "cycle(%s) %s %s".formatted(edges(), random.of("and", "and", "or"), condition());
       case 11 ->
           "%s(cycle(((k, r.waits[k]) for k in r.waits), ((k, r.holds[k]) for k in r.holds)) for r in procs)"

@@ -149,7 +149,7 @@ public final class RandomServices {
   public Question next() {
     String variable = random.chance(.3) ? "f" : random.from(List.copyOf(OPERATIONS.keySet()));
     String key = random.chance(.8) ? "e.key" : random.of("'all'", "(e.key, 7)");
-    boolean isPlain = random.chance(.25);
+    boolean isPlain = random.chance(.4);
     List<String> generators = new ArrayList<>();
     for (String operation : OPERATIONS.get(variable)) {
       String start = operation.replace("@", key) + (isPlain ? ", prev(e)" : ", c");

@@ -20,13 +20,16 @@ import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.meter.SafePoint;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Bindings;
+import io.cutcheck.query.proof.Derivation;
 import io.cutcheck.query.proof.Gap;
 import io.cutcheck.query.proof.Proof;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.formula.MailAudit;
 import io.cutcheck.verify.graph.CheckScope;
 import io.cutcheck.verify.graph.HistoryCheck;
+import io.cutcheck.verify.graph.OperationRows;
 import io.cutcheck.verify.graph.PublishedBinding;
+import io.cutcheck.verify.graph.TimestampCheck;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
@@ -39,6 +42,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The independent checker, for one run. Its questions share their work. Safe to share between
@@ -63,6 +67,8 @@ public final class Verifier {
   private final Run run;
   private final JoinChecker joins;
   private final MeteredCache<ClockSkew, GroundChecker> bySkew = new MeteredCache<>(2);
+  private final MeteredCache<Tabular.NotLinearizable, OperationRows> operations =
+      new MeteredCache<>(1);
   private final long steps;
   private final long freeSteps;
   private final Optional<DerivedRuns> derived;
@@ -315,6 +321,10 @@ public final class Verifier {
   private Finding check(
       Question question, Outcome outcome, Proof proof, List<Binding> hints, Meter meter) {
     run.auditOrder();
+    if (proof.derivation() instanceof Derivation.TimestampOrders(int[] order)
+        && passesByTimestamps(UnsetKeys.resolved(question, run), outcome, order, meter)) {
+      return Finding.inFull("each key has a linearization that keeps to the timestamps");
+    }
     return new VerdictCheck(
             run,
             joins,
@@ -325,6 +335,50 @@ public final class Verifier {
             freeSteps + steps,
             meter)
         .of(outcome);
+  }
+
+  /** This needs no order of events, which under a skew takes longer to make than all the rest. */
+  private boolean passesByTimestamps(Question question, Outcome outcome, int[] order, Meter meter) {
+    boolean possibly = question.query().modality() == Modality.POSSIBLY;
+    try {
+      return question.query().predicate() instanceof Tabular.NotLinearizable form
+          && (possibly
+              ? outcome instanceof Outcome.NeverHeld
+              : outcome instanceof Outcome.Avoidable it && it.schedule().isEmpty())
+          && new TimestampCheck(
+                  form,
+                  operationsOf(form, question.skew(), meter),
+                  possibly,
+                  new CheckScope(joins, question.skew(), meter))
+              .isShownToPass(order);
+    } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
+      return false;
+    }
+  }
+
+  private OperationRows operationsOf(Tabular.NotLinearizable form, ClockSkew skew, Meter meter) {
+    Function<Meter, OperationRows> list =
+        own -> new OperationRows(form, new CheckScope(joins, skew, own));
+    return OperationRows.areLocal(form, run)
+        ? operations.get(form, meter, list)
+        : list.apply(meter);
+  }
+
+  /**
+   * Does what confirming a pass by the timestamps takes whatever the proof is, for a thread that
+   * has nothing to do while the engine works. It changes no finding.
+   */
+  public void prepare(Question question, SafePoint safePoint) {
+    run.auditOrder();
+    try {
+      if (UnsetKeys.resolved(question, run).query().predicate()
+              instanceof Tabular.NotLinearizable form
+          && OperationRows.areLocal(form, run)) {
+        operationsOf(form, question.skew(), Meter.of(Long.MAX_VALUE, safePoint));
+      }
+    } catch (CheckerLimitReached _) {
+      // The check itself meets that again.
+    }
   }
 
   private GroundChecker groundUnder(ClockSkew skew) {

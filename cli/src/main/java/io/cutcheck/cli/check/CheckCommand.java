@@ -128,7 +128,7 @@ public final class CheckCommand implements Callable<Integer> {
             line.getErr(),
             RunLabels.of(runs),
             suite,
-            new SavedPage(suite, limits.limits()),
+            () -> new SavedPage(suite, limits.limits()),
             ResultOptions.Scope.BY_THEMSELVES);
     results.showTags(TagSource.ofManifests(limits.limits()));
     batch.check(sources, results);

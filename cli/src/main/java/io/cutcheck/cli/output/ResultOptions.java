@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
@@ -127,7 +128,12 @@ public final class ResultOptions {
 
   /** Starts printing the results of these runs, which come in their order. */
   public ResultPrinter open(
-      PrintWriter out, PrintWriter err, RunLabels runs, Suite suite, SavedPage page, Scope scope)
+      PrintWriter out,
+      PrintWriter err,
+      RunLabels runs,
+      Suite suite,
+      Supplier<SavedPage> page,
+      Scope scope)
       throws IOException {
     List<ResultPrinter.Sink> sinks = new ArrayList<>();
     if (json) {
@@ -138,7 +144,7 @@ public final class ResultOptions {
       sinks.add(new TerminalOutput(out, TerminalColors.ofStandardOutput()));
     }
     if (html != null) {
-      sinks.add(HtmlOutput.create(html, page));
+      sinks.add(HtmlOutput.create(html, page.get()));
     }
     // Last, so that it never says that all passed if another output then fails.
     if (junit != null) {

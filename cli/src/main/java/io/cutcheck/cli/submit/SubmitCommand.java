@@ -310,7 +310,7 @@ public final class SubmitCommand implements Callable<Integer> {
     page.describe(batch, suite, tags.tags());
     RunLabels labels = RunLabels.of(items.stream().map(Delivery::path).toList());
     ResultPrinter results =
-        output.open(out, spec.commandLine().getErr(), labels, questions, page, scope());
+        output.open(out, spec.commandLine().getErr(), labels, questions, () -> page, scope());
     results.showTags(TagSource.ofUploads(cluster, batch, tags.tags(), TraceLoader.ADMITTED));
     if (runs.isEmpty()) {
       results.judgeAsBatch(listsWholeBatch);

@@ -7,22 +7,28 @@ import java.util.function.IntUnaryOperator;
 record Buckets(int[] starts, int[] members) {
   /** A number whose group is negative is left out. */
   static Buckets of(int count, int groups, IntUnaryOperator groupOf) {
-    int[] starts = new int[groups + 1];
     int[] group = new int[count];
     for (int i = 0; i < count; i++) {
       group[i] = groupOf.applyAsInt(i);
-      if (group[i] >= 0) {
-        starts[group[i] + 1]++;
+    }
+    return of(group, groups);
+  }
+
+  /** The same, with each number's group in an array. */
+  static Buckets of(int[] group, int groups) {
+    int[] starts = new int[groups + 1];
+    for (int one : group) {
+      if (one >= 0) {
+        starts[one]++;
       }
     }
     for (int at = 0; at < groups; at++) {
       starts[at + 1] += starts[at];
     }
-    int[] next = starts.clone();
     int[] members = new int[starts[groups]];
-    for (int i = 0; i < count; i++) {
+    for (int i = group.length - 1; i >= 0; i--) {
       if (group[i] >= 0) {
-        members[next[group[i]]++] = i;
+        members[--starts[group[i]]] = i;
       }
     }
     return new Buckets(starts, members);

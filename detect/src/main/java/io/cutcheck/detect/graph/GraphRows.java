@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
+import io.cutcheck.detect.loops.EventScan;
 import io.cutcheck.detect.order.Edges;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.query.Expr;
@@ -39,6 +40,8 @@ final class GraphRows {
    * {@code base} is the node of event 0, if it leads into the order or out. The start's is before.
    */
   private record Generator(Expr.Aggregate rows, Role role, int base) {}
+
+  private static final int STEPS_PER_NODE = 4;
 
   final NodeTable nodes;
 
@@ -110,6 +113,32 @@ final class GraphRows {
         return false;
       }
     }
+    return true;
+  }
+
+  /** The same, for a visitor that needs only the ends of each edge. It may get no row with them. */
+  boolean listEnds(EdgeVisitor visitor) {
+    EventScan scan = new EventScan(context.trace(), nodes.codes());
+    for (int number = 0; number < generators.size(); number++) {
+      Generator generator = generators.get(number);
+      if (!(generator.role == Role.WHOLE && scan.add(number, generator.rows)
+          || list(number, visitor))) {
+        return false;
+      }
+    }
+    int[] tails = new int[EventScan.MOST_ROWS];
+    int[] heads = new int[EventScan.MOST_ROWS];
+    scan.run(
+        meter,
+        rows -> {
+          meter.charge((long) STEPS_PER_NODE * rows.values.length * rows.count);
+          List<Tabular.NodeExpr> ends = ((Tabular.Row) generator(rows.generator).body()).nodes();
+          nodes.of(ends.getFirst(), rows, 0, tails);
+          nodes.of(ends.getLast(), rows, ends.getFirst().values().size(), heads);
+          for (int row = 0; row < rows.count; row++) {
+            visitor.ofOrder(tails[row], heads[row]);
+          }
+        });
     return true;
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.order.EventOrder;
 import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Query;
 import io.cutcheck.query.Relation;
@@ -37,8 +38,6 @@ public final class GraphSolver {
       "cycle lists each edge with the cuts that have it, and looks for a cycle among those that"
           + " share a cut";
 
-  private static final String WHATEVER_ITS_GRAPHS = "all cuts: it is false whatever its graphs are";
-
   private final GraphContext context;
   private final EventOrder order;
   private final Query query;
@@ -57,7 +56,7 @@ public final class GraphSolver {
 
   /** The query may also have no graph. A witness or a schedule has a skew's ticks. */
   public static Decision decide(Query query, GraphContext context) {
-    if (!query.predicate().hasTabularForm()) {
+    if (!query.predicate().hasTabularForm() && !hasGuards(query)) {
       return context.plain().apply(query);
     }
     try {
@@ -74,24 +73,39 @@ public final class GraphSolver {
   }
 
   /**
-   * For {@code possibly a and b and (c or d)}, where only the alternatives have graphs: a guard
-   * that is never true spares them all, and otherwise they are asked alone.
+   * Whether it is {@code possibly a and b and (c or d)}, where only the alternatives have graphs,
+   * or each of them is about the end and the first guard has alternatives too.
    */
+  public static boolean hasGuards(Query query) {
+    return query.modality() == Modality.POSSIBLY
+        && query.predicate() instanceof Expr.And(List<Expr> operands, _)
+        && operands.size() > 1
+        && operands.getLast() instanceof Expr.Or last
+        && operands.stream().limit(operands.size() - 1).noneMatch(Expr::hasTabularForm)
+        && (last.hasTabularForm()
+            || operands.getFirst() instanceof Expr.Or
+                && Lists.all(last.operands(), GraphSolver::isAboutTheEnd));
+  }
+
+  private static boolean isAboutTheEnd(Expr expr) {
+    return expr instanceof Expr.And and && Lists.any(and.operands(), Expr.Ended.class::isInstance);
+  }
+
+  /** A guard that is never true spares all the alternatives, and otherwise they are asked alone. */
   private Optional<Decision> behindGuards() {
-    if (query.modality() != Modality.POSSIBLY
-        || !(query.predicate() instanceof Expr.And(List<Expr> operands, _))
-        || !(operands.getLast() instanceof Expr.Or alternatives)
-        || operands.stream().limit(operands.size() - 1).anyMatch(Expr::hasTabularForm)) {
+    if (!hasGuards(query)) {
       return Optional.empty();
     }
+    List<Expr> operands = query.predicate().children();
+    Expr alternatives = operands.getLast();
     List<Conclusion> guards = new ArrayList<>();
     while (guards.size() < operands.size() - 1) {
       guards.add(plan(operands.get(guards.size())));
       if (guards.getLast() instanceof Conclusion.Refuted(Derivation steps)) {
         return Optional.of(
             new Decision.NeverHeld(
-                "weaken",
-                WHATEVER_ITS_GRAPHS,
+                "guard",
+                "all cuts: one operand of its \"and\" is never true",
                 new Derivation.FalseOperand(guards.size() - 1, steps)));
       }
     }
@@ -235,8 +249,7 @@ public final class GraphSolver {
         return Optional.empty();
       }
     }
-    if (predicate instanceof Expr.And and
-        && and.operands().stream().anyMatch(Expr.Ended.class::isInstance)) {
+    if (isAboutTheEnd(predicate)) {
       return Optional.of(
           isTrueAt(order.greatest(), predicate, context.meter())
               ? new Decision.Held("ends", order.greatest())
@@ -299,7 +312,8 @@ public final class GraphSolver {
     }
     return Optional.of(
         query.modality() == Modality.POSSIBLY
-            ? new Decision.NeverHeld("weaken", WHATEVER_ITS_GRAPHS, steps)
+            ? new Decision.NeverHeld(
+                "weaken", "all cuts: it is false whatever its graphs are", steps)
             : new Decision.Avoidable("weaken", order::schedule, Optional.of(steps)));
   }
 

@@ -61,18 +61,6 @@ final class KeyHistories {
     return this;
   }
 
-  /** Those that come first in this schedule of all events. */
-  KeyHistories in(int[] schedule) {
-    int[] places = new int[schedule.length];
-    for (int place = 0; place < schedule.length; place++) {
-      places[schedule[place]] = place;
-    }
-    markCalls(places);
-    markAnswers(places);
-    past = new MarksInPast(answers, calls, true, order);
-    return this;
-  }
-
   private void markCalls(int[] times) {
     calls = new KeyedMarks(chosen, rows::call, rows::key, table.keys(), times);
     Arrays.fill(callMarks, -1);
@@ -89,9 +77,9 @@ final class KeyHistories {
     int first = answers.first(key);
     int answered = answers.first(key + 1) - first;
     int[] operations = Arrays.copyOfRange(answers.operations, first, first + answered);
-    operations = Arrays.copyOf(operations, table.ofKey.end(key) - table.ofKey.start(key));
-    for (int place = table.ofKey.start(key), next = answered; next < operations.length; place++) {
-      int row = table.sorted[table.ofKey.member(place)];
+    operations = Arrays.copyOf(operations, table.countOf(key));
+    int next = answered;
+    for (int row : table.rowsOf(key)) {
       if (!rows.isAnswered(row)) {
         operations[next++] = row;
       }

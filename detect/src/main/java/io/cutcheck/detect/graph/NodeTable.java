@@ -2,6 +2,7 @@ package io.cutcheck.detect.graph;
 
 import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
+import io.cutcheck.detect.loops.EventScan;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Tabular;
@@ -53,8 +54,25 @@ final class NodeTable {
     return shape.isTuple() ? combine(shape, at -> single(row, first + at)) : single(row, first);
   }
 
+  /** The node of each of these rows. */
+  void of(Tabular.NodeExpr shape, EventScan.Rows rows, int first, int[] into) {
+    for (int part = first; part < first + shape.values().size(); part++) {
+      long[] values = rows.values[part];
+      boolean isText = rows.areText[part];
+      boolean extending = part > first || shape.isTuple() && shape.values().size() == 1;
+      for (int row = 0; row < rows.count; row++) {
+        int node = single(values[row], isText);
+        into[row] = extending ? extended(part > first ? into[row] : NONE, node) : node;
+      }
+    }
+  }
+
   private int single(RowCursor row, int column) {
-    return row.isText(column) ? text(row.value(column)) : intern(byInteger, row.value(column));
+    return single(row.value(column), row.isText(column));
+  }
+
+  private int single(long value, boolean isText) {
+    return isText ? text(value) : intern(byInteger, value);
   }
 
   /** The node with these values, each a {@code Long} or a {@code String}. */

@@ -12,53 +12,82 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Holds the operations of a {@code not linearizable} against the rules of that form. */
 final class OperationRules {
-  /** The registers that have no append, and whose writes and swaps each store a new value. */
-  final BitSet uniqueKeys = new BitSet();
-
-  /** The other keys, and those with a {@code differs}. */
-  final BitSet searchedKeys = new BitSet();
+  /**
+   * @param unique the registers that have no append, and whose writes and swaps each store a new
+   *     value
+   * @param searched the other keys, and those with a {@code differs}
+   */
+  record KeyKinds(BitSet unique, BitSet searched) {}
 
   private final Tabular.NotLinearizable form;
   private final OperationTable table;
   private final Operations rows;
   private final Trace trace;
-  private final Reachability order;
+  private final Supplier<GraphContext> ticked;
   private final Meter meter;
-  private final boolean hasSkew;
+  private Reachability order;
+  private boolean mayRepeat;
 
   /**
    * @throws QueryError if the operations break a rule
    */
-  OperationRules(Tabular.NotLinearizable form, OperationTable table, GraphContext context) {
+  OperationRules(
+      Tabular.NotLinearizable form,
+      OperationTable table,
+      GraphContext context,
+      Supplier<GraphContext> ticked) {
     this.form = form;
     this.table = table;
     this.rows = table.rows;
     this.trace = context.trace();
     this.meter = context.meter();
-    this.order = context.reachability(meter);
-    this.hasSkew = context.order().greatest().length > trace.processNames().size();
-    uniqueKeys.set(0, table.keys());
-    boolean mayRepeat = false;
+    this.ticked = ticked;
+    boolean anyStores = false;
     for (int row : table.sorted) {
       requireSound(row);
-      mayRepeat |= stores(row) && rows.isAnswered(row);
-      if (!stores(row) && rows.kind(row) != RowKind.READ) {
-        searchedKeys.set(rows.key(row));
-        uniqueKeys.set(
-            rows.key(row), rows.kind(row) == RowKind.DIFFERS && uniqueKeys.get(rows.key(row)));
-      }
+      anyStores = anyStores || stores(row);
+      mayRepeat = mayRepeat || stores(row) && rows.isAnswered(row);
     }
-    for (int key = 0; key < table.keys(); key++) {
-      if (!hasUniqueValues(key, mayRepeat)) {
-        uniqueKeys.clear(key);
-        searchedKeys.set(key);
-      }
+    for (int key = 0; anyStores && !mayRepeat && key < table.keys(); key++) {
+      hasUniqueValues(table.rowsOf(key));
     }
+  }
+
+  KeyKinds kindsOf(BitSet keys) {
+    KeyKinds kinds = new KeyKinds(new BitSet(), new BitSet());
+    for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
+      int[] ofKey = table.rowsOf(key);
+      boolean isUnique = !mayRepeat || hasUniqueValues(ofKey);
+      boolean isPlain = true;
+      for (int row : ofKey) {
+        if (!stores(row) && rows.kind(row) != RowKind.READ) {
+          isPlain = false;
+          isUnique &= rows.kind(row) == RowKind.DIFFERS;
+        }
+      }
+      kinds.unique.set(key, isUnique);
+      kinds.searched.set(key, !isUnique || !isPlain);
+    }
+    return kinds;
+  }
+
+  private Reachability order() {
+    if (order == null) {
+      order = ticked.get().reachability(meter);
+    }
+    return order;
+  }
+
+  private boolean isBefore(int call, int answer) {
+    return table.processOf(call) == table.processOf(answer)
+        ? call < answer
+        : GraphContext.isNoLater(order(), trace.events(), call, answer);
   }
 
   private boolean stores(int row) {
@@ -68,10 +97,7 @@ final class OperationRules {
   private void requireSound(int row) {
     int call = rows.call(row);
     int answer = rows.answer(row);
-    if (rows.isAnswered(row)
-        && (answer < 0
-            || call == answer
-            || call >= 0 && !GraphContext.isNoLater(order, trace.events(), call, answer))) {
+    if (rows.isAnswered(row) && (answer < 0 || call >= 0 && !isBefore(call, answer))) {
       throw new QueryError(
           "a %s of %s has its call (%s) not before its answer (%s); join each answer to its own call, by an id that no other operation has"
               .formatted(
@@ -85,11 +111,10 @@ final class OperationRules {
     }
   }
 
-  private boolean hasUniqueValues(int key, boolean mayRepeat) {
-    Long2IntOpenHashMap storers = new Long2IntOpenHashMap(2);
+  private boolean hasUniqueValues(int[] ofKey) {
+    Long2IntOpenHashMap storers = new Long2IntOpenHashMap(Math.min(ofKey.length / 2, 1024));
     storers.defaultReturnValue(-1);
-    for (int place = table.ofKey.start(key); place < table.ofKey.end(key); place++) {
-      int row = table.sorted[table.ofKey.member(place)];
+    for (int row : ofKey) {
       int other = stores(row) ? storers.put(rows.value(row), row) : -1;
       if (other >= 0 || stores(row) && rows.value(row) == 0) {
         if (mayRepeat) {
@@ -125,13 +150,14 @@ final class OperationRules {
   }
 
   /** The signs that the generators do not list what was meant. */
-  List<String> warnings() {
+  List<String> warnings(boolean hasSkew) {
     if (answered().findAny().isEmpty()) {
       return List.of(
           "no generator yields a read in this run, nor any other operation with an answer, so any"
               + " history is linearizable");
     }
-    return Stream.concat(unacknowledged().stream(), unserved().stream()).toList();
+    return Stream.concat(unacknowledged().stream(), hasSkew ? Stream.empty() : unserved().stream())
+        .toList();
   }
 
   private IntStream answered() {
@@ -172,13 +198,12 @@ final class OperationRules {
 
   /** Without a skew, only a logged process that serves the operations orders two clients. */
   private Optional<String> unserved() {
-    if (hasSkew
-        || IntStream.of(table.sorted)
-                .map(row -> table.processOf(rows.call(row)))
-                .distinct()
-                .limit(2)
-                .count()
-            < 2) {
+    if (IntStream.of(table.sorted)
+            .map(row -> table.processOf(rows.call(row)))
+            .distinct()
+            .limit(2)
+            .count()
+        < 2) {
       return Optional.empty();
     }
     return answered()
@@ -210,8 +235,12 @@ final class OperationRules {
               send ->
                   events.processOf(send) != caller
                       && (call < 0
-                          || order.isBefore(
-                              caller, called, events.processOf(send), events.numberOf(send))))) {
+                          || order()
+                              .isBefore(
+                                  caller,
+                                  called,
+                                  events.processOf(send),
+                                  events.numberOf(send))))) {
         return true;
       }
     }

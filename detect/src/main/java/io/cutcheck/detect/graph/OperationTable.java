@@ -5,6 +5,7 @@ import io.cutcheck.detect.join.algebra.StringCodes;
 import io.cutcheck.detect.join.scan.RowCursor;
 import io.cutcheck.detect.limits.EngineLimits;
 import io.cutcheck.detect.limits.TooManyRows;
+import io.cutcheck.detect.loops.EventScan;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.GraphNode;
 import io.cutcheck.query.Lists;
@@ -34,8 +35,11 @@ final class OperationTable {
   /** A row for each operation, sorted by call, answer, name, key and arguments. */
   final int[] sorted;
 
-  /** The places in {@link #sorted} of each key's operations. */
-  final Buckets ofKey;
+  /** By key, how many operations all earlier keys have; and at the end, their total. */
+  final int[] keyStarts;
+
+  /** The places in {@link #sorted} of each key's operations, once they are needed. */
+  private Buckets ofKey;
 
   private final Trace trace;
   private final Meter meter;
@@ -56,6 +60,7 @@ final class OperationTable {
     this.nodes = new NodeTable(codes);
     this.states = context.times(codes);
     this.rows = new Operations(form, codes::textOf, codes::codeOf);
+    EventScan scan = new EventScan(trace, codes);
     this.values = new long[rows.width()];
     this.areText = new boolean[rows.width()];
     int[] end = context.order().greatest();
@@ -64,7 +69,11 @@ final class OperationTable {
       Expr.Aggregate generator = form.generators().get(at);
       Tabular.Row shape = (Tabular.Row) generator.body();
       Arrays.fill(values, 0);
-      if (!context
+      if (scan.add(at, generator)) {
+        rows.expect(
+            Math.min(
+                trace.events().count() / 2, EngineLimits.GENERATED_ROWS / (1 + values.length)));
+      } else if (!context
           .joins()
           .list(
               generator.clauses(),
@@ -77,8 +86,36 @@ final class OperationTable {
         interpret(number, generator, context);
       }
     }
+    int[][] columns = new int[3][EventScan.MOST_ROWS];
+    scan.run(meter, some -> add(some, form.operations().get(some.generator), columns));
     this.sorted = withoutCopies();
-    this.ofKey = Buckets.of(sorted.length, keys(), place -> rows.key(sorted[place]));
+    this.keyStarts = new int[keys() + 1];
+    for (int row : sorted) {
+      keyStarts[rows.key(row) + 1]++;
+    }
+    for (int key = 0; key < keys(); key++) {
+      keyStarts[key + 1] += keyStarts[key];
+    }
+  }
+
+  private void add(EventScan.Rows some, Tabular.Row shape, int[][] columns) {
+    charge(some.count);
+    int[] keys = columns[0];
+    nodes.of(shape.nodes().getFirst(), some, 0, keys);
+    for (int row = 0; row < some.count; row++) {
+      keys[row] = keyOf(keys[row]);
+    }
+    Arrays.fill(columns[2], Operations.UNANSWERED);
+    int first = trace.events().first(some.process);
+    for (int time = 0; time < shape.times().size(); time++) {
+      int back = EventScan.stepsBack(shape.times().get(time));
+      int[] events = columns[1 + time];
+      for (int row = 0; row < some.count; row++) {
+        events[row] = some.events[row] - back;
+      }
+      events[0] = events[0] < first ? ~some.process : events[0];
+    }
+    rows.addAll(some, keys, columns[1], columns[2]);
   }
 
   /** For a generator that is too much for a join. */
@@ -127,19 +164,28 @@ final class OperationTable {
   }
 
   private void add(int number, Tabular.Row shape, int node) {
-    meter.charge(STEPS_PER_ROW + values.length);
-    if (rows.size() * (2L + values.length) > 4L * EngineLimits.GENERATED_ROWS) {
-      throw new TooManyRows("it has too many operations");
-    }
-    int key = keyOfNode.intern(node, keys());
-    if (key == keys()) {
-      nodeOfKey.add(node);
-    }
+    charge(1);
+    int key = keyOf(node);
     int answer =
         shape.times().size() == 1
             ? Operations.UNANSWERED
             : (int) states.applyAsLong(times[2], times[3]);
     rows.add(number, key, values, areText, (int) states.applyAsLong(times[0], times[1]), answer);
+  }
+
+  private void charge(int count) {
+    meter.charge((long) count * (STEPS_PER_ROW + values.length));
+    if (rows.size() * (2L + values.length) > 4L * EngineLimits.GENERATED_ROWS) {
+      throw new TooManyRows("it has too many operations");
+    }
+  }
+
+  private int keyOf(int node) {
+    int key = keyOfNode.intern(node, keys());
+    if (key == keys()) {
+      nodeOfKey.add(node);
+    }
+    return key;
   }
 
   private int[] withoutCopies() {
@@ -186,9 +232,25 @@ final class OperationTable {
 
   /** A row for each of a key's operations. */
   int[] rowsOf(int key) {
+    if (ofKey == null) {
+      ofKey = Buckets.of(sorted.length, keys(), place -> rows.key(sorted[place]));
+    }
     int[] found = ofKey.of(key);
     Arrays.setAll(found, at -> sorted[found[at]]);
     return found;
+  }
+
+  int countOf(int key) {
+    return keyStarts[key + 1] - keyStarts[key];
+  }
+
+  /** By row, the place by which a proof names it. */
+  int[] places() {
+    int[] places = new int[rows.size()];
+    for (int place = 0; place < sorted.length; place++) {
+      places[sorted[place]] = place;
+    }
+    return places;
   }
 
   GraphNode keyName(int key) {

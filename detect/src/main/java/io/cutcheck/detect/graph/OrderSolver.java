@@ -1,5 +1,6 @@
 package io.cutcheck.detect.graph;
 
+import io.cutcheck.detect.history.KeyHistory;
 import io.cutcheck.detect.history.KeySearch;
 import io.cutcheck.detect.history.ScheduleSearch;
 import io.cutcheck.detect.history.SearchResult;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Decides {@code not linearizable} for any keys, by searching their orders.
@@ -36,7 +38,7 @@ final class OrderSolver {
   static final String SUMMARY = "searches the orders of each key's operations";
 
   /** The steps for which a first search may get no further. Each round has four times as many. */
-  private static final long FIRST_PATIENCE = 100_000;
+  static final long FIRST_PATIENCE = 100_000;
 
   private final OperationTable table;
   private final GraphContext context;
@@ -93,7 +95,7 @@ final class OrderSolver {
     passQuickly(histories(open).inALenientSchedule());
     return open.isEmpty()
         ? Optional.empty()
-        : firstFailure(histories(open).inEverySchedule(), open, meter, this::keep);
+        : firstFailure(histories(open).inEverySchedule()::of, open, meter, this::keep);
   }
 
   private Optional<Failure> inSomeSchedule() {
@@ -152,7 +154,7 @@ final class OrderSolver {
     try {
       while (!left.isEmpty()) {
         firstFailure(
-                forAll,
+                forAll::of,
                 left,
                 share,
                 search -> {
@@ -183,7 +185,9 @@ final class OrderSolver {
   }
 
   private Optional<Failure> in(int[] schedule, BitSet keys, Meter share) {
-    return firstFailure(histories(keys).in(schedule), keys, share, _ -> {})
+    meter.charge(
+        (long) ScheduleHistories.STEPS_PER_EVENT * (schedule.length + table.sorted.length));
+    return firstFailure(new ScheduleHistories(table, schedule)::of, keys, share, _ -> {})
         .map(it -> new Failure(it.key, it.search, schedule));
   }
 
@@ -191,13 +195,13 @@ final class OrderSolver {
    * Searches in rounds, so that no hard key hides one that fails. Those that pass leave the set.
    */
   private static Optional<Failure> firstFailure(
-      KeyHistories histories, BitSet keys, Meter share, Consumer<KeySearch> passed) {
+      IntFunction<KeyHistory> histories, BitSet keys, Meter share, Consumer<KeySearch> passed) {
     Map<Integer, KeySearch> stalled = new LinkedHashMap<>();
     for (long patience = FIRST_PATIENCE;
         !keys.isEmpty();
         patience = 4 * Math.min(patience, Long.MAX_VALUE / 4)) {
       for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
-        KeySearch search = stalled.computeIfAbsent(key, it -> new KeySearch(histories.of(it)));
+        KeySearch search = stalled.computeIfAbsent(key, it -> new KeySearch(histories.apply(it)));
         SearchResult found = search.search(patience, share);
         if (found == SearchResult.FAILS) {
           return Optional.of(new Failure(key, search, null));
@@ -214,17 +218,8 @@ final class OrderSolver {
     linearization.addElements(linearization.size(), search.order());
   }
 
-  /** By row, the place by which a proof names it. */
-  private int[] places() {
-    int[] places = new int[table.rows.size()];
-    for (int place = 0; place < table.sorted.length; place++) {
-      places[table.sorted[place]] = place;
-    }
-    return places;
-  }
-
   private WholeQueryAnswer passes(boolean possibly, long[] writes) {
-    int[] places = places();
+    int[] places = table.places();
     return new WholeQueryAnswer(
         possibly
             ? new Outcome.NeverHeld(METHOD, "all schedules: " + METHOD + " " + SUMMARY)
@@ -246,7 +241,7 @@ final class OrderSolver {
                             CutSchedules.withoutTicks(order.schedule(events), processes.size()))
                     .map(turns -> new Outcome.NamedSchedule(processes, turns)));
     KeySearch.Refutation found = failure.search.refutation();
-    int[] places = places();
+    int[] places = table.places();
     return new WholeQueryAnswer(
         new Outcome.Held(METHOD, witness),
         Optional.of(

@@ -38,7 +38,7 @@ record Outline(int[] components, boolean hasCycle) {
   /** Nothing, if the join can't list the rows. */
   static Optional<Outline> of(GraphRows rows, Meter meter) {
     Arcs arcs = new Arcs();
-    if (!rows.list(arcs)) {
+    if (!rows.listEnds(arcs)) {
       return Optional.empty();
     }
     rows.ends().ifPresent(ends -> arcs.ofOrder(ends[1], ends[0]));

@@ -6,7 +6,7 @@ import java.util.List;
  * Why a key is not linearizable: the answer that no order gets past, and an order that fails only
  * there.
  *
- * @param length how many operations that order has
+ * @param length how many operations that order has, or {@link #NO_ORDER}
  * @param last its last few
  * @param held the state after it, in words
  * @param blocked the operation that can't follow
@@ -14,6 +14,13 @@ import java.util.List;
  */
 public record DeadEnd(
     int length, List<Taken> last, String held, Taken blocked, boolean isOfSomeItems) {
+  public static final int NO_ORDER = -1;
+
+  /** For an answer that no state allows, though no search has got as far. */
+  static DeadEnd without(Taken blocked) {
+    return new DeadEnd(NO_ORDER, List.of(), "", blocked, false);
+  }
+
   /**
    * One operation.
    *

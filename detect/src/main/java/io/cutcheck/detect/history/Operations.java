@@ -1,5 +1,6 @@
 package io.cutcheck.detect.history;
 
+import io.cutcheck.detect.loops.EventScan;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Model;
 import io.cutcheck.query.Surrogates;
@@ -8,6 +9,7 @@ import io.cutcheck.query.Tabular.RowKind;
 import io.cutcheck.trace.ValueType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -42,8 +44,19 @@ public final class Operations {
 
   public Operations(
       Tabular.NotLinearizable form, LongFunction<String> texts, ToLongFunction<String> codes) {
-    this.texts = texts;
-    this.codes = codes;
+    // Several keys may be searched at once.
+    this.texts =
+        code -> {
+          synchronized (this) {
+            return texts.apply(code);
+          }
+        };
+    this.codes =
+        text -> {
+          synchronized (this) {
+            return codes.applyAsLong(text);
+          }
+        };
     this.model = form.models().stream().findFirst();
     this.shapes = form.operations().toArray(Tabular.Row[]::new);
     this.kinds = form.operations().stream().map(Tabular.Row::kind).toArray(RowKind[]::new);
@@ -67,6 +80,33 @@ public final class Operations {
     for (long value : values) {
       arguments.add(value);
     }
+  }
+
+  /** The last parts of these rows are their arguments. */
+  public void addAll(EventScan.Rows some, int[] ofKeys, int[] ofCalls, int[] ofAnswers) {
+    int start = size();
+    int count = shapes[some.generator].values().size();
+    int first = some.values.length - count;
+    System.arraycopy(some.areText, first, areText[some.generator], 0, count);
+    generators.size(start + some.count);
+    Arrays.fill(generators.elements(), start, start + some.count, some.generator);
+    keys.addElements(start, ofKeys, 0, some.count);
+    calls.addElements(start, ofCalls, 0, some.count);
+    answers.addElements(start, ofAnswers, 0, some.count);
+    arguments.size(size() * width);
+    long[] all = arguments.elements();
+    for (int place = 0; place < count; place++) {
+      long[] values = some.values[first + place];
+      for (int row = 0; row < some.count; row++) {
+        all[(start + row) * width + place] = values[row];
+      }
+    }
+  }
+
+  /** Makes room for so many. */
+  public void expect(int count) {
+    List.of(generators, keys, calls, answers).forEach(it -> it.ensureCapacity(count));
+    arguments.ensureCapacity(count * width);
   }
 
   public int size() {
@@ -99,6 +139,14 @@ public final class Operations {
 
   public long argument(int operation, int place) {
     return arguments.getLong(operation * width + place);
+  }
+
+  Optional<Model> model() {
+    return model;
+  }
+
+  double largestArgument() {
+    return arguments.longStream().mapToDouble(it -> Math.abs((double) it)).max().orElse(0);
   }
 
   /** What an operation of a register finds or stores; for a swap, the latter. */

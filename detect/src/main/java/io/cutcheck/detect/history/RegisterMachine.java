@@ -12,7 +12,7 @@ final class RegisterMachine implements Machine {
 
   private final Operations all;
   private final int sample;
-  private final Long2IntOpenHashMap states = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap states;
   private final LongArrayList values = LongArrayList.of(0);
 
   // By operation. One that must not find a state has the complement of the next.
@@ -22,26 +22,35 @@ final class RegisterMachine implements Machine {
 
   RegisterMachine(Operations all, int[] operations) {
     this.all = all;
+    this.states = new Long2IntOpenHashMap(Math.min(operations.length, 1024));
     this.sample = operations[0];
     this.finds = new int[operations.length];
     this.stores = new int[operations.length];
     this.ensures = new boolean[operations.length];
+    // In a loop of their own, the misses of the cache overlap.
+    long[] firsts = new long[operations.length];
+    long[] lasts = new long[operations.length];
+    RowKind[] kinds = new RowKind[operations.length];
+    for (int at = 0; at < operations.length; at++) {
+      firsts[at] = all.argument(operations[at], 0);
+    }
+    for (int at = 0; at < operations.length; at++) {
+      kinds[at] = all.kind(operations[at]);
+    }
     stateOf(0);
     for (int at = 0; at < operations.length; at++) {
-      RowKind kind = all.kind(operations[at]);
-      int state = kind == RowKind.WRITE ? ANY : stateOf(all.argument(operations[at], 0));
+      RowKind kind = kinds[at];
+      int state = kind == RowKind.WRITE ? ANY : stateOf(firsts[at]);
       finds[at] = kind == RowKind.DIFFERS ? ~(state + 1) : state;
+      lasts[at] = kind == RowKind.SWAP ? all.argument(operations[at], 1) : firsts[at];
       ensures[at] = kind == RowKind.SWAP && all.shape(operations[at]).ensures();
       if (ensures[at]) {
-        stateOf(all.value(operations[at]));
+        stateOf(lasts[at]);
       }
     }
     for (int at = 0; at < operations.length; at++) {
-      RowKind kind = all.kind(operations[at]);
       stores[at] =
-          kind == RowKind.WRITE || kind == RowKind.SWAP
-              ? states.get(all.value(operations[at]))
-              : ANY;
+          kinds[at] == RowKind.WRITE || kinds[at] == RowKind.SWAP ? states.get(lasts[at]) : ANY;
     }
   }
 

@@ -50,6 +50,11 @@ public interface Workers {
       }
 
       @Override
+      public int ownThreads() {
+        return workers.ownThreads();
+      }
+
+      @Override
       public Spill spill() {
         return spill;
       }

@@ -21,6 +21,9 @@ public record LeastSkew(BigDecimal skew, int earlier, int later) {
   /** One pass over the run, whose timestamps must all be comparable. */
   public static LeastSkew of(Trace trace) {
     Timestamps times = trace.timestamps();
+    if (trace.messages().count() == 0 && times.allIntegers() && neverFall(trace)) {
+      return new LeastSkew(BigDecimal.ZERO, NONE, NONE);
+    }
     TimestampRanks ranks = trace.timestampRanks();
     BigDecimal skew = BigDecimal.ZERO;
     Timestamps.SkewOrder byClock = times.within(skew);
@@ -36,6 +39,23 @@ public record LeastSkew(BigDecimal skew, int earlier, int later) {
       }
     }
     return new LeastSkew(skew, later == NONE ? NONE : latestBefore(later, trace), later);
+  }
+
+  private static boolean neverFall(Trace trace) {
+    Timestamps times = trace.timestamps();
+    for (int process = 0; process < trace.processNames().size(); process++) {
+      long last = Long.MIN_VALUE;
+      for (int event = trace.events().first(process), end = trace.events().first(process + 1);
+          event < end;
+          event++) {
+        long time = times.has(event) ? times.floorOf(event) : last;
+        if (time < last) {
+          return false;
+        }
+        last = time;
+      }
+    }
+    return true;
   }
 
   /** The event in this one's past that has the greatest timestamp, found by walking back to it. */

@@ -182,13 +182,27 @@ public sealed interface Derivation {
   record OperationOrders(long[] writes, int[] operations) implements Derivation {}
 
   /**
+   * The operations take effect in this order, key after key, and it keeps to the timestamps.
+   *
+   * @param operations each by its place, as in {@link OperationOrders}
+   */
+  record TimestampOrders(int[] operations) implements Derivation {}
+
+  /**
    * The engine tried all orders of the key's operations, and the checker tries them again.
    *
-   * @param repeating whether they fail even if those without an answer may take effect many times
+   * @param repeating they fail even if these may take effect many times
    * @param anchor an operation such that what follows it fails alone, by its place; or -1
    * @param excerpt some operations of a queue whose values fail alone; or none
    */
-  record OrdersSearched(boolean repeating, int anchor, int[] excerpt) implements Derivation {}
+  record OrdersSearched(Repeats repeating, int anchor, int[] excerpt) implements Derivation {}
+
+  /** Some operations of a key. */
+  enum Repeats {
+    NONE,
+    UNANSWERED,
+    ALL
+  }
 
   /**
    * Each of these events that answer is, or is before, the event that calls in the same place. No

@@ -54,7 +54,7 @@ public final class HistoryCheck {
     this.form = form;
     this.scope = scope;
     this.run = scope.run();
-    this.history = new Invocations(form, scope);
+    this.history = new Invocations(new OperationRows(form, scope), scope);
   }
 
   /** Whether the operations keep to the rules of the form. */

@@ -131,6 +131,7 @@ final class TimedEdges {
   }
 
   private void addAll(Tabular.Graph graph) {
+    EventRows local = new EventRows(scope.run());
     for (int at = 0; at < graph.generators().size(); at++) {
       Expr.Aggregate generator = graph.generators().get(at);
       Tabular.NodeExpr tail = ((Tabular.Row) generator.body()).nodes().getFirst();
@@ -142,12 +143,22 @@ final class TimedEdges {
       }
       if (zeros.getInt(at) != NEVER) {
         addAsPaths(product.orElseThrow(), zeros.getInt(at), tail, head);
+      } else if (isSketch && local.takes(generator)) {
+        local.add(
+            generator,
+            (row, types, _, _) ->
+                add(
+                    nodes.of(tail, row, types, 0),
+                    nodes.of(head, row, types, width),
+                    IntList.of(),
+                    IntList.of()));
       } else {
         list(
             generator,
             row -> add(nodeOf(tail, row, 0), nodeOf(head, row, width), row.needed, row.excluded));
       }
     }
+    local.list(scope.meter());
   }
 
   private int nodeOf(Tabular.NodeExpr shape, YieldedRow row, int column) {

@@ -1,6 +1,7 @@
 package io.cutcheck.verify.history;
 
 import io.cutcheck.query.meter.Meter;
+import io.cutcheck.query.proof.Derivation.Repeats;
 import io.cutcheck.verify.history.Explanations.Explanation;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
 /** Goes through one key's answers with all the {@link Explanations} that they leave. */
@@ -34,6 +36,11 @@ public final class KeyCheck {
   /** What the schedules that come to one set of answers have open, and their explanations. */
   private record Stage(int[] called, OpenOperations open, List<Set<Explanation>> schedules) {}
 
+  /** It must take the answered operation out of the open ones. */
+  private interface AnswerTest {
+    boolean passes(OpenOperations open, int answered);
+  }
+
   private final List<Invocation> operations;
   private final Semantics semantics;
   private final Ordering order;
@@ -50,24 +57,44 @@ public final class KeyCheck {
   /** Whether no linearization keeps to the order. */
   public boolean hasNoOrder() {
     boolean hasSpare = operations.stream().anyMatch(it -> !it.isAnswered());
-    return hasSpare && hasNoOrder(true, Optional.empty()) || hasNoOrder(false, Optional.empty());
+    return hasSpare && hasNoOrder(Repeats.UNANSWERED, Optional.empty())
+        || hasNoOrder(Repeats.NONE, Optional.empty());
   }
 
   /**
    * Whether there is none even on easier terms. What follows the anchor in a linearization starts
    * in the state that it leaves, has all that is called after its answer, and nothing that is
    * answered before its call.
-   *
-   * @param repeating lets operations without an answer take effect many times
    */
-  public boolean hasNoOrder(boolean repeating, Optional<Invocation> anchor) {
+  public boolean hasNoOrder(Repeats repeating, Optional<Invocation> anchor) {
     Optional<Object> start =
         anchor.isEmpty()
             ? Optional.of(semantics.initial())
             : anchor.filter(Invocation::isAnswered).flatMap(semantics::onlyOutcome);
-    if (start.isEmpty() || repeating && !semantics.isBounded()) {
+    if (start.isEmpty() || repeating != Repeats.NONE && !semantics.isBounded()) {
       return false;
     }
+    BitSet optional = new BitSet();
+    if (repeating == Repeats.ALL) {
+      var states = new ReachableStates(operations, semantics, start.get(), optional::get, meter);
+      return !follows(anchor, optional, states::survives);
+    }
+    Explanations explanations =
+        new Explanations(
+            operations, semantics, repeating == Repeats.UNANSWERED, optional::get, meter);
+    var left = new AtomicReference<>(Set.of(Explanation.startingIn(start.get())));
+    return !follows(
+        anchor,
+        optional,
+        (open, due) -> !left.updateAndGet(it -> explanations.surviving(it, open, due)).isEmpty());
+  }
+
+  /**
+   * Whether the test passes each answer in turn.
+   *
+   * @param optional gets the operations that may precede the anchor, as they are called
+   */
+  private boolean follows(Optional<Invocation> anchor, BitSet optional, AnswerTest test) {
     IntList counted =
         IntArrayList.toList(
             relevant()
@@ -76,13 +103,9 @@ public final class KeyCheck {
                         anchor.isEmpty()
                             || !operations.get(it).equals(anchor.get())
                                 && !precedes(operations.get(it), anchor.get())));
-    BitSet optional = new BitSet();
-    Explanations explanations =
-        new Explanations(operations, semantics, repeating, optional::get, meter);
     List<IntList> calls = byProcess(counted.intStream(), true);
     int[] called = new int[calls.size()];
     OpenOperations open = new OpenOperations();
-    Set<Explanation> left = Set.of(Explanation.startingIn(start.get()));
     IntList answered =
         IntArrayList.toList(counted.intStream().filter(it -> operations.get(it).isAnswered()));
     answered.sort(
@@ -105,12 +128,11 @@ public final class KeyCheck {
             operation, anchor.isPresent() && !precedes(anchor.get(), operations.get(operation)));
         admit(operation, open);
       }
-      left = explanations.surviving(left, open, due);
-      if (left.isEmpty()) {
-        return true;
+      if (!test.passes(open, due)) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   private void admit(int operation, OpenOperations open) {

@@ -5,22 +5,29 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** A register that nothing appends to. Its state is its value. */
 final class RegisterSemantics implements Semantics {
-  private final LongSet sought = new LongOpenHashSet();
+  private final LongPredicate isSought;
 
-  RegisterSemantics(List<Invocation> operations) {
+  RegisterSemantics(LongPredicate isSought) {
+    this.isSought = isSought;
+  }
+
+  static RegisterSemantics of(List<Invocation> operations) {
+    LongSet sought = new LongOpenHashSet();
     for (Invocation operation : operations) {
       if (operation.kind() != RowKind.WRITE) {
         sought.add(operation.arguments()[0]);
         sought.add(operation.alsoFinds());
       }
     }
+    return new RegisterSemantics(sought::contains);
   }
 
   private Object holding(long value) {
-    return sought.contains(value) ? (Object) value : UNSOUGHT;
+    return isSought.test(value) ? (Object) value : UNSOUGHT;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.cutcheck.verify.history;
 
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Tabular;
+import io.cutcheck.query.Tabular.RowKind;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,9 +20,23 @@ public interface Semantics {
     } else if (ofKey.getFirst().kind().isOfQueue()) {
       return new QueueSemantics(ofKey, meter);
     }
-    boolean appends =
-        form.operations().stream().anyMatch(it -> it.kind() == Tabular.RowKind.APPEND);
-    return appends ? new TextSemantics(ofKey, run, meter) : new RegisterSemantics(ofKey);
+    return isOfPlainRegisters(form)
+        ? RegisterSemantics.of(ofKey)
+        : new TextSemantics(ofKey, run, meter);
+  }
+
+  /** For one order alone, where it gains nothing to merge states. */
+  static Semantics forReplay(
+      Tabular.NotLinearizable form, List<Invocation> ofKey, Run run, Meter meter) {
+    return isOfPlainRegisters(form)
+        ? new RegisterSemantics(_ -> true)
+        : of(form, ofKey, run, meter);
+  }
+
+  private static boolean isOfPlainRegisters(Tabular.NotLinearizable form) {
+    return Lists.none(
+        form.operations(),
+        it -> it.kind().isOfQueue() || it.kind() == RowKind.APPEND || it.kind() == RowKind.STEP);
   }
 
   Object initial();
