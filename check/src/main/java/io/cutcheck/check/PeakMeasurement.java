@@ -197,11 +197,23 @@ final class PeakMeasurement implements PeakSearch.Engine {
         proved = Optional.of(neverPassed(looser)).filter(End::isProved);
       }
     }
+    if (proved.isEmpty() && limit.isPresent()) {
+      proved = Optional.of(confirmLoosest(search)).filter(End::isProved);
+    }
     return incomplete(
         open.filter(_ -> !isMeasured)
             .orElse(new Decision.Incomplete("search", "its witness was too costly to confirm", 0)),
         reached,
         proved);
+  }
+
+  /** Writing the question out was free for the engine, so the checker gets as many steps for it. */
+  private End confirmLoosest(PeakSearch search) {
+    earlierSteps += budget.used();
+    budget =
+        new Budget(certifier.trace(), Budget.freeSteps(certifier.trace()), options.safePoint());
+    List<PeakSearch.Limit> looser = search.looserLimits();
+    return neverPassed(looser.isEmpty() ? search.limit().orElseThrow() : looser.getLast());
   }
 
   private End neverPassed(PeakSearch.Limit limit) {

@@ -15,12 +15,14 @@ import io.cutcheck.query.SuiteError;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.testkit.GossipRuns;
+import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +147,52 @@ class OpenPeaksTest {
 
   private static long stepsIn(Map<String, Long> stats) {
     return stats.get("steps") + stats.get("checker_steps");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000_000, 100_000_000, 300_000_000})
+  void atASmallBudgetAPeakIsConfirmedOrElseOpenWithBothBounds(long budget) throws Exception {
+    Verdict peak =
+        check(
+            GossipRuns.of(24, 10_000).trace(),
+            question("highest " + LAGGING, "budget = " + budget));
+
+    assertThat(Certification.in(peak)).hasValue("confirmed in full");
+    if (!peak.status().isDecided()) {
+      assertThat(bound(peak, "at_least")).isLessThan(bound(peak, "at_most"));
+    }
+  }
+
+  /** Each sink may lag to the start of the run, so all its events are in every later tick. */
+  @Test
+  void processesThatNeverSendDoNotFillTheWindows() throws Exception {
+    int pairs = 16;
+    int rounds = 320;
+    Map<String, String> logs = new TreeMap<>();
+    for (int pair = 0; pair < pairs; pair++) {
+      var writer = new StringBuilder("{\"init\":{\"pair\":%s,\"n\":0}}\n".formatted(pair));
+      var sink = new StringBuilder(writer);
+      for (int round = 1; round <= rounds; round++) {
+        writer.append(
+            "{\"set\":{\"n\":%s,\"on\":%s},\"send\":[{\"id\":\"m%s-%s\",\"to\":\"s%s\"}]}\n"
+                .formatted(round, round % 7 == 0, pair, round, pair));
+        sink.append("{\"recv\":[\"m%s-%s\"],\"set\":{\"n\":%s}}\n".formatted(pair, round, round));
+      }
+      logs.put("w" + pair + ".jsonl", writer.toString());
+      logs.put("s" + pair + ".jsonl", sink.toString());
+    }
+    Trace trace = new RandomRun("sinks", logs).trace();
+    String lag =
+        "highest sum(w.n - s.n for w in procs(\"w*\") if w.on for s in procs(\"s*\") if s.pair =="
+            + " w.pair)";
+
+    Verdict peak = check(trace, question(lag, ""));
+
+    assertThat(peak.outcome())
+        .isInstanceOfSatisfying(
+            Outcome.Measured.class,
+            it -> assertThat(it.value()).isEqualTo(pairs * (rounds / 7 * 7L)));
+    assertThat(Certification.in(peak)).hasValue("confirmed in full");
   }
 
   @Test

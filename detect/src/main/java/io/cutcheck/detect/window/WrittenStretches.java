@@ -5,6 +5,7 @@ import io.cutcheck.detect.order.CutBox;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,6 +31,8 @@ final class WrittenStretches {
   // Events that nobody hears of make a tick's box large, so a piece is also judged by its length.
   private static final int LEAST_STRETCHES = 16;
   private static final int LEAST_SMALL_PIECES = 256;
+
+  private static final int QUARTERED_GROWTH = 2 * TickWindows.STRETCH_GROWTH;
 
   /** The function is null unless it is kept. */
   record Stretch(TickRange ticks, CutBox around, long bound, CutFunction function) {}
@@ -165,26 +168,33 @@ final class WrittenStretches {
 
   private void divide(TickRange ticks, BoxFunction wider, boolean isNew, Meter meter) {
     BoxFunction part;
-    boolean isStretch;
+    long growth;
     try {
       part = wider.within(windows.boxOf(ticks, wider.box(), meter), meter);
       part = trims && isNew ? part.trimmed(windows.order(), meter) : part;
-      isStretch = windows.growth(ticks, part.box(), meter) <= TickWindows.STRETCH_GROWTH;
+      growth = windows.growth(ticks, part.box(), meter);
     } catch (OutOfSteps | ArithmeticException _) {
       byFirstTick.put(
           ticks.first(), new Stretch(ticks, wider.box(), wider.function().greatest, null));
       return;
     }
     CutFunction function = part.function();
-    if (isStretch || function.isConstant()) {
+    if (growth <= TickWindows.STRETCH_GROWTH || function.isConstant()) {
       long parts = function.countParts();
       boolean fits = parts <= partsLeft;
       partsLeft -= fits ? parts : 0;
       byFirstTick.put(
           ticks.first(), new Stretch(ticks, part.box(), function.greatest, fits ? function : null));
     } else {
-      divide(ticks.early(), part, false, meter);
-      divide(ticks.late(), part, false, meter);
+      // Restricting at every other halving builds far fewer parts.
+      for (TickRange half : List.of(ticks.early(), ticks.late())) {
+        if (growth > QUARTERED_GROWTH && half.isDivisible()) {
+          divide(half.early(), part, false, meter);
+          divide(half.late(), part, false, meter);
+        } else {
+          divide(half, part, false, meter);
+        }
+      }
     }
   }
 }

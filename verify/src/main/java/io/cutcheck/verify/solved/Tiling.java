@@ -28,21 +28,23 @@ public final class Tiling {
 
   /**
    * The splits from {@code from} up to {@code to} are still to be made in it. Its condition is null
-   * until it has been written out.
+   * until it has been written out. A new tile of one that has just been restricted {@code waits}:
+   * restricting at every other split builds far fewer terms.
    */
-  private record Tile(GroundTerm condition, CutInterval cuts, int from, int to) {}
+  private record Tile(GroundTerm condition, CutInterval cuts, int from, int to, boolean waits) {}
 
   private final Derivation.SolvedWindows step;
   private final Function<CutInterval, GroundTerm> writer;
   private final Meter meter;
   private final Deque<Tile> open = new ArrayDeque<>();
 
-  private long mostWritten;
+  // A process that is seldom heard keeps all tiles wide, so their splits say more of their size.
+  private int mostSplitsWritten = Integer.MAX_VALUE;
+  private long widestLeafWritten = Long.MAX_VALUE;
 
   private Tiling(
       Function<CutInterval, GroundTerm> writer, Derivation.SolvedWindows step, Meter meter) {
     this.writer = writer;
-    this.mostWritten = step.piece();
     this.step = step;
     this.meter = meter;
   }
@@ -61,7 +63,7 @@ public final class Tiling {
       throw new InvalidStep("a window begins at an event that the run does not have");
     }
     var tiling = new Tiling(writer, step, meter);
-    tiling.open.push(new Tile(null, cuts, 0, step.splits().length));
+    tiling.open.push(new Tile(null, cuts, 0, step.splits().length, false));
     Optional<int[]> found = Optional.empty();
     while (found.isEmpty() && !tiling.open.isEmpty()) {
       found = tiling.closeOrSplit(tiling.open.pop());
@@ -72,8 +74,8 @@ public final class Tiling {
   private Optional<int[]> closeOrSplit(Tile given) {
     CutInterval cuts = given.cuts;
     GroundTerm wider = given.condition != null ? given.condition : writtenOut(given);
-    if (wider == null) {
-      split(given);
+    if (wider == null || given.waits && given.to - given.from > 2) {
+      split(given, false);
       return Optional.empty();
     }
     GroundTerm condition = restricted(wider, cuts);
@@ -86,7 +88,7 @@ public final class Tiling {
     if (condition instanceof GroundTerm.Constant(long value)) {
       return value == 0 ? Optional.empty() : Optional.of(cuts.lower());
     }
-    var tile = new Tile(condition, cuts, given.from, given.to);
+    var tile = new Tile(condition, cuts, given.from, given.to, false);
     if (tile.from == tile.to && cuts.width() / 2 <= step.widest()) {
       try {
         return WindowCheck.trueCut(condition, cuts, meter);
@@ -94,7 +96,7 @@ public final class Tiling {
         // Its halves may fit.
       }
     }
-    split(tile);
+    split(tile, true);
     return Optional.empty();
   }
 
@@ -107,27 +109,33 @@ public final class Tiling {
   private GroundTerm writtenOut(Tile tile) {
     long width = tile.cuts.width();
     boolean isLast = tile.from == tile.to && width <= step.widest();
+    int splits = tile.to - tile.from;
+    boolean mayFit =
+        splits == 0
+            ? width <= widestLeafWritten
+            : width <= step.piece() && splits <= mostSplitsWritten;
     try {
-      return isLast || width <= mostWritten ? writer.apply(tile.cuts) : null;
+      return isLast || mayFit ? writer.apply(tile.cuts) : null;
     } catch (CheckerLimitReached tooLarge) {
       if (isLast) {
         throw tooLarge;
       }
-      mostWritten = width / SHARE_AFTER_FAILURE;
+      mostSplitsWritten = splits / SHARE_AFTER_FAILURE;
+      widestLeafWritten = splits == 0 ? width / SHARE_AFTER_FAILURE : widestLeafWritten;
       return null;
     }
   }
 
-  private void split(Tile tile) {
+  private void split(Tile tile, boolean waits) {
     int middle = (tile.from + tile.to) >>> 1;
     int event = tile.from < tile.to ? step.splits()[middle] : middleOfWidestProcess(tile.cuts);
     int next = Math.min(middle + 1, tile.to);
     tile.cuts
         .with(meter, event)
-        .ifPresent(it -> open.push(new Tile(tile.condition, it, next, tile.to)));
+        .ifPresent(it -> open.push(new Tile(tile.condition, it, next, tile.to, waits)));
     tile.cuts
         .without(meter, event)
-        .ifPresent(it -> open.push(new Tile(tile.condition, it, tile.from, middle)));
+        .ifPresent(it -> open.push(new Tile(tile.condition, it, tile.from, middle, waits)));
   }
 
   private static int middleOfWidestProcess(CutInterval cuts) {
