@@ -25,6 +25,10 @@ _FIXED_POINT = re.compile(r"-?[0-9]{1,18}(\.[0-9]{1,18})?")
 
 
 def varint(number: int) -> bytes:
+    if number < 1 << 21:
+        if number >= 1 << 14:
+            return b"%c%c%c" % (number & 127 | 128, number >> 7 & 127 | 128, number >> 14)
+        return b"%c%c" % (number & 127 | 128, number >> 7) if number > 127 else b"%c" % number
     out = bytearray()
     while number > 127:
         out.append(number & 127 | 128)
@@ -52,38 +56,62 @@ class _Strings(dict[str, int]):
 
 
 def _columns_of(lines: Sequence[Line]) -> dict[tuple[int, str], Column]:
-    columns: dict[tuple[int, str], Column] = defaultdict(lambda: ([], []))
+    """Goes through the lines once for each key, since a comprehension costs a fraction of a call for each entry."""
+    first = 0 if lines and "init" in lines[0] else 1
+    parts = {key: _having(key, lines, first) for key in ("ts", "label", "send", "recv", "recv_again", "set" if first else "init")}
+    sends = _flattened(parts["send"])
+    columns = {
+        (LABEL, ""): parts["label"],
+        (SEND, ""): sends,
+        (RECV, ""): _flattened(parts["recv"]),
+        (RECV_AGAIN, ""): _flattened(parts["recv_again"]),
+        **_times(parts["ts"]),
+    }
+    for name, column in _by_name(_having("data", sends[1], 1)).items():
+        columns[FIELD, name] = column
+    for name, (owners, values) in _by_name(parts["set" if first else "init"]).items():
+        types = set(map(type, values))
+        if dict not in types:
+            columns[VARIABLE, name] = owners, values
+        elif len(types) == 1:
+            columns[MAP, name] = _flattened((owners, [patch.items() or [None] for patch in values]))
+        else:
+            raise TypeError(f"{name} has values of two types")
+    return {key: column for key, column in columns.items() if column[0]}
 
-    def add(kind: int, name: str, owner: int, entry: Any) -> None:
-        owners, entries = columns[kind, name]
-        owners.append(owner)
-        entries.append(entry)
 
-    messages = 0
-    for owner, line in enumerate(lines, 0 if lines and "init" in lines[0] else 1):
-        for key, part in line.items():
-            if key == "ts":
-                is_usual = type(part) is int and -(2**63) <= part < 2**63
-                kind, time = (TS, part) if is_usual else _timestamp(part)
-                add(kind, "", owner, time)
-            elif key in ("set", "init"):
-                for name, value in part.items():
-                    if type(value) is dict:
-                        for patch in value.items() or [None]:
-                            add(MAP, name, owner, patch)
-                    else:
-                        add(VARIABLE, name, owner, value)
-            elif key == "send":
-                for message in part:
-                    messages += 1
-                    add(SEND, "", owner, message)
-                    for name, value in message.get("data", {}).items():
-                        add(FIELD, name, messages, value)
-            elif key == "label":
-                add(LABEL, "", owner, part)
-            elif key != "seq":
-                for id in part:
-                    add(RECV if key == "recv" else RECV_AGAIN, "", owner, id)
+def _having(key: str, objects: Sequence[Line], first: int) -> Column:
+    owners = [owner for owner, it in enumerate(objects, first) if key in it]
+    return owners, [it[key] for it in objects if key in it] if owners else []
+
+
+def _flattened(column: Column) -> Column:
+    owners, lists = column
+    entries = list(chain.from_iterable(lists))
+    if len(entries) == len(owners) and all(lists):
+        return owners, entries
+    return [owner for owner, some in zip(owners, lists) for _ in some], entries
+
+
+def _by_name(column: Column) -> dict[str, Column]:
+    columns: dict[str, Column] = defaultdict(lambda: ([], []))
+    for owner, values in zip(*column):
+        for name, value in values.items():
+            owners, entries = columns[name]
+            owners.append(owner)
+            entries.append(value)
+    return columns
+
+
+def _times(column: Column) -> dict[tuple[int, str], Column]:
+    owners, times = column
+    if set(map(type, times)) == {int} and -(2**63) <= min(times) and max(times) < 2**63:
+        return {(TS, ""): column}
+    columns: dict[tuple[int, str], Column] = {(TS, ""): ([], []), (ANY_TS, ""): ([], [])}
+    for owner, given in zip(owners, times):
+        kind, time = (TS, given) if type(given) is int and -(2**63) <= given < 2**63 else _timestamp(given)
+        columns[kind, ""][0].append(owner)
+        columns[kind, ""][1].append(time)
     return columns
 
 

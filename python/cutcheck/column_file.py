@@ -20,6 +20,7 @@ TAPE_HEADER = struct.Struct("<8sQQ")
 TAKEN_AT = 16
 
 _FRAME = struct.Struct("<II")
+_WORD = struct.Struct("<I").pack
 
 
 class Position(NamedTuple):
@@ -41,11 +42,13 @@ def tape_of(log: Path) -> Path:
 
 def next_block(at: Position, flags: int, events: int, columns: bytes) -> tuple[bytes, Position]:
     """Returns the bytes that follow a position, with the header if that is the start, and the position after them."""
-    header = b"" if at.size else HEADER
-    body = b"%c%b%b%b" % (flags, varint(at.events), b"\1" if events == 1 else varint(events), columns)
-    checksum = crc32(body, crc32(header + len(body).to_bytes(4, "little"), at.checksum))
-    data = header + _FRAME.pack(len(body), checksum) + body
-    return data, Position(at.size + len(data), at.events + events, checksum)
+    size, before, checksum = at
+    body = b"%c%b%b%b" % (flags, varint(before), b"\1" if events == 1 else varint(events), columns)
+    head = _WORD(len(body)) if size else HEADER + _WORD(len(body))
+    checksum = crc32(head + body, checksum)
+    data = b"".join((head, _WORD(checksum), body))
+    # This is done for each event, and Position's own constructor is a function in Python.
+    return data, tuple.__new__(Position, (size + len(data), before + events, checksum))
 
 
 def blocks(log: Path, file: BinaryIO, at: Position, end: int) -> Iterator[tuple[Block, Position]]:

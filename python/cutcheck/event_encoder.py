@@ -16,46 +16,66 @@ _ONE = b"\1\2\0"
 _WIDE = struct.Struct("<BBQ").pack
 _SMALL = [bytes((0, 1, number)) for number in range(256)]  # Lanes of one number.
 _BYTES = [bytes((number,)) for number in range(128)]  # Varints.
+_WIDE_ONE = _ONE + b"\0\10"
+_INTEGER = struct.Struct("<BBB5sQ").pack
+_TIME = struct.Struct("<7sQ").pack
+_TIME_HEAD = b"%c\0%b" % (TS, _WIDE_ONE)
+_LABEL = b"%c\0%b%b" % (LABEL, _ONE, _SMALL[0])
+_SEND, _RECV = (b"%c\0%b\0\0" % (kind, _ONE) for kind in (SEND, RECV))  # Up to the length of a whole id.
 
 
 def encode_event(line: Line) -> bytes:
     """As `encode([line])`."""
-    time, receipts, sends = line["ts"], line.get("recv", ()), line.get("send", ())
-    if type(time) is int and 0 <= time < 2**63 and len(receipts) < 2 and len(sends) < 2 and "recv_again" not in line:
+    time = line["ts"]
+    if type(time) is int and 0 <= time < 2**63 and "recv_again" not in line:
         try:
             return _encode_usual(line)
-        except (IndexError, ValueError):  # A long text, many strings, or a patch that has not just one key.
+        except (IndexError, ValueError, OverflowError, struct.error):  # A long text, many strings, or not just one message or key.
             pass
     return encode([line])
 
 
 def _encode_usual(line: Line) -> bytes:
     strings: list[bytes] = []
-    columns = [b"%c\0%b%b" % (TS, _ONE, _WIDE(0, 8, line["ts"] << 1))]
+    columns = [_TIME(_TIME_HEAD, line["ts"] << 1)]
     if "label" in line:
-        columns.append(b"%c\0%b%b" % (LABEL, _ONE, _value(line["label"], strings)[1]))
-    fields: dict[str, Any] = {}
-    for message in line.get("send", ()):
-        columns.append(b"%c\0%b%b%b" % (SEND, _ONE, _id(message["id"]), _SMALL[len(strings)]))
+        strings.append(line["label"].encode())
+        columns.append(_LABEL)
+    fields = None
+    if "send" in line:
+        [message] = line["send"]
+        id = str.encode(message["id"])
+        columns.append(b"".join((_SEND, _SMALL[len(id)], id, _SMALL[len(strings)])))
         strings.append(str.encode(message["to"]))
-        fields = message.get("data", fields)
-    for id in line.get("recv", ()):
-        columns.append(b"%c\0%b%b" % (RECV, _ONE, _id(id)))
-    maps = []
-    for kind, values in (FIELD, fields), (VARIABLE, line.get("set", {})):
-        for name, value in values.items():
-            index = _BYTES[len(strings)]
-            strings.append(name.encode())
-            if type(value) is dict:
-                [(key, entry)] = value.items()
-                key_lane = _value(key, strings)[1]
-                type_, lane = (UNTYPED, b"") if entry is None else _value(entry, strings)
-                maps.append(b"%c%c%b%b%b%b%b" % (MAP, type_, index, _ONE, _SMALL[2 + (entry is None)], key_lane, lane))
-            else:
-                type_, lane = _value(value, strings)
-                columns.append(b"%c%c%b%b%b" % (kind, type_, index, _ONE, lane))
+        fields = message.get("data")
+    if "recv" in line:
+        [received] = line["recv"]
+        id = str.encode(received)
+        columns.append(_RECV + _SMALL[len(id)] + id)
+    if fields:
+        _add_values(FIELD, fields, strings, columns)
+    if "set" in line:
+        _add_values(VARIABLE, line["set"], strings, columns)
     lengths = b"\0\1" + bytes(map(len, strings)) if strings else b""
-    return b"".join([_BYTES[len(strings)], lengths, *strings, _BYTES[len(columns) + len(maps)], *columns, *maps])
+    return b"".join([_BYTES[len(strings)], lengths, *strings, _BYTES[len(columns)], *columns])
+
+
+def _add_values(kind: int, values: dict[str, Any], strings: list[bytes], columns: list[bytes]) -> None:
+    maps = []
+    for name, value in values.items():
+        index = len(strings)
+        strings.append(name.encode())
+        if type(value) is int:
+            columns.append(_INTEGER(kind, 0, index, _WIDE_ONE, value << 1 ^ value >> 63))
+        elif type(value) is dict:
+            [(key, entry)] = value.items()
+            strings.append(key.encode())
+            type_, lane = (UNTYPED, b"") if entry is None else _value(entry, strings)
+            maps.append(b"%c%c%c%b%b%b%b" % (MAP, type_, index, _ONE, _SMALL[2 + (entry is None)], _SMALL[index + 1], lane))
+        else:
+            type_, lane = _value(value, strings)
+            columns.append(b"%c%c%c%b%b" % (kind, type_, index, _ONE, lane))
+    columns += maps
 
 
 def _value(value: Any, strings: list[bytes]) -> tuple[int, bytes]:
@@ -65,8 +85,3 @@ def _value(value: Any, strings: list[bytes]) -> tuple[int, bytes]:
         return 1, _SMALL[value]
     strings.append(value.encode())
     return 2, _SMALL[len(strings) - 1]
-
-
-def _id(id: str) -> bytes:
-    text = str.encode(id)
-    return b"\0\0%b%b" % (_SMALL[len(text)], text)
