@@ -178,7 +178,7 @@ def _ids(ids: list[str], strings: _Strings) -> bytes:
     for id in ids:
         prefix = id.rstrip("0123456789")
         digits = id[len(prefix):]
-        if _NUMBER.fullmatch(digits) and not _RANDOM_ID.fullmatch(id):
+        if 0 < len(digits) <= 18 and (digits[0] != "0" or digits == "0") and not (len(id) >= 16 and _RANDOM_ID.fullmatch(id)):
             counter = int(digits)
             step = counter - counters.get(prefix, 0)
             counters[prefix] = counter
@@ -199,17 +199,19 @@ def _plain(values: Sequence[int]) -> bytes:
     if not values:
         return b""
     least = min(values)
-    return _lane(least, [value - least for value in values])
+    return _lane(least, [value - least for value in values] if least else values)
 
 
 def _delta(values: Sequence[int]) -> bytes:
     if not values:
         return b""
-    steps = map(sub, values, chain(values[:1], values))
+    steps = list(map(sub, values, chain(values[:1], values)))
+    if min(steps) >= 0 and max(steps) < 2**63:
+        return _lane(values[0], [step + step for step in steps])
     return _lane(values[0], [(step << 1 ^ -(step >> 63 & 1)) & _MASK for step in steps])
 
 
-def _lane(start: int, offsets: list[int]) -> bytes:
+def _lane(start: int, offsets: Sequence[int]) -> bytes:
     width = (max(offsets).bit_length() + 7) // 8
     words = struct.pack(f"<{len(offsets)}Q", *offsets)
     return b"".join([varint(start << 1 ^ start >> 63), bytes((width,)), *(words[plane::8] for plane in range(width))])

@@ -323,8 +323,4 @@ final class ReplicatedStore implements RunStore {
     all.add(sweeper.endpoint());
     return all;
   }
-
-  LocalReplicas disk() {
-    return disk;
-  }
 }

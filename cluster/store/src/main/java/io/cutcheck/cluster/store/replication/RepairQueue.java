@@ -52,10 +52,6 @@ public final class RepairQueue {
   }
 
   /** The file may have fewer copies than it should. */
-  void lacking(FileName file) {
-    lacking(file, SOON);
-  }
-
   public synchronized void lacking(FileName file, Duration delay) {
     if (lack(file) != null) {
       uncounted.schedule(file, delay);

@@ -19,7 +19,6 @@ final class ChecksumInputStream extends InputStream {
   private final CRC32C high = new CRC32C();
   private final CRC32 low = new CRC32();
   private final InputStream in;
-  private long bytes;
 
   ChecksumInputStream(InputStream in) {
     this.in = new CheckedInputStream(new CheckedInputStream(in, high), low);
@@ -33,9 +32,7 @@ final class ChecksumInputStream extends InputStream {
 
   @Override
   public int read(byte[] buffer, int from, int length) throws IOException {
-    int count = in.read(buffer, from, length);
-    bytes += Math.max(0, count);
-    return count;
+    return in.read(buffer, from, length);
   }
 
   long checksum() {
@@ -60,12 +57,6 @@ final class ChecksumInputStream extends InputStream {
       var checked = new ChecksumInputStream(in);
       return Sha256.copyUnhashed(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE) == bytes
           && checked.checksum() == checksum;
-    }
-  }
-
-  void require(long wantedBytes, long wantedChecksum) throws IOException {
-    if (bytes != wantedBytes || checksum() != wantedChecksum) {
-      throw new IOException("the upload was damaged after it had arrived");
     }
   }
 }
