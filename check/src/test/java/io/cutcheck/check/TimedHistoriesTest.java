@@ -7,19 +7,30 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
+import io.cutcheck.query.fit.LeastSkew;
+import io.cutcheck.testkit.BruteForce;
+import io.cutcheck.testkit.RandomRun;
+import io.cutcheck.testkit.RandomServices;
+import io.cutcheck.testkit.Seeds;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long histories that their timestamps order: many blocks of events, many keys, many clients. */
 class TimedHistoriesTest {
@@ -66,6 +77,75 @@ class TimedHistoriesTest {
         new Checker(history(20_000, 300, 1, 1, true)).check(question("definitely", ""), PROOFS);
     assertThat(Certification.in(verdict)).contains("confirmed in full");
     assertThat(verdict.toJson()).contains("no order allows read(9)");
+  }
+
+  /** Timestamps that tie, have fractions, lie far apart, are missing or go back. */
+  @Test
+  void anyTimestampsAgreeWithBruteForce() {
+    Set<String> methods = ConcurrentHashMap.newKeySet();
+    Seeds.inParallel(
+        LongStream.range(0, 150),
+        seed -> {
+          RandomRun run = retimed(RandomServices.small(seed), new Random(seed), (int) seed % 5);
+          Trace trace = run.trace();
+          Checker checker = new Checker(trace);
+          RandomServices questions = new RandomServices(~seed);
+          for (int asked = 0; asked < 6; asked++) {
+            Question question = questions.next().withSkew(ClockSkew.of(LeastSkew.of(trace).skew()));
+            Verdict verdict = checker.check(question, PROOFS);
+            assertThat(verdict.status())
+                .as("%s on %s", question.query().text(), run)
+                .isEqualTo(new BruteForce(trace, question).status(question.query()));
+            methods.add(seed % 5 + " " + verdict.outcome().method());
+          }
+        });
+    assertThat(methods)
+        .contains("0 timestamps", "1 timestamps", "2 timestamps", "3 timestamps", "4 orders");
+  }
+
+  private static RandomRun retimed(RandomRun run, Random random, int way) {
+    Map<String, String> logs = new TreeMap<>(run.logs());
+    logs.replaceAll(
+        (_, log) ->
+            Pattern.compile(",\"ts\":(\\d+)")
+                .matcher(log)
+                .replaceAll(
+                    found -> {
+                      long time = Long.parseLong(found.group(1));
+                      return switch (way) {
+                        case 0 -> ",\"ts\":" + time / 3;
+                        case 1 -> ",\"ts\":" + time * 0.25;
+                        case 2 -> ",\"ts\":" + (time - 5) * 1_000_000_007L;
+                        case 3 -> random.nextInt(4) == 0 ? "" : found.group();
+                        default -> ",\"ts\":" + (time + random.nextInt(4));
+                      };
+                    }));
+    return new RandomRun(run.recipe() + ", retimed in way " + way, logs);
+  }
+
+  /** Their nodes are sums, products and choices, of an event and of the state before it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(prev(e).value, e.value * 2 - e.old) for e in events if label(e) != \"idle\" and e.value"
+            + " != 0",
+        "(-e.value, -1 - e.old if e.f in [\"read\", \"swap\"] else e.amount) for e in"
+            + " events(\"n0\")",
+        "((name(e), label(prev(e))), (name(prev(e)), e.f if e.key == \"y\" else label(e))) for e in"
+            + " events if e.value not in [1]"
+      })
+  void edgesOfSingleEventsAgreeWithBruteForce(String edges) {
+    Question question = Question.adHoc("possibly cycle(" + edges + ")");
+    Set<Status> seen = EnumSet.noneOf(Status.class);
+    for (int seed = 0; seed < 60; seed++) {
+      Trace trace = RandomServices.run(seed, 3, 8).trace();
+      Verdict verdict = new Checker(trace).check(question, PROOFS);
+      assertThat(verdict.status())
+          .as("seed %d", seed)
+          .isEqualTo(new BruteForce(trace, question).status(question.query()));
+      seen.add(verdict.status());
+    }
+    assertThat(seen).contains(Status.HELD, Status.NEVER_HELD);
   }
 
   private static String proofOf(Verdict verdict) {
