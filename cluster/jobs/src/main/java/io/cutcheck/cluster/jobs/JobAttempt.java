@@ -112,7 +112,7 @@ final class JobAttempt {
     }
     CrashPoint.UPLOAD_VALIDATED.reach();
     validation = reading.validation();
-    permit.hasAcknowledged();
+
     return ValidationJob.is(id()) ? null : reading.trace();
   }
 
@@ -121,6 +121,11 @@ final class JobAttempt {
    */
   Optional<Validation> unrecordedValidation() {
     return Optional.ofNullable(validation).filter(_ -> !validationIsRecorded);
+  }
+
+  /** From now on, other clients' validations go first. */
+  void becomeOrdinary() {
+    permit.hasAcknowledged();
   }
 
   void validationIsRecorded() {

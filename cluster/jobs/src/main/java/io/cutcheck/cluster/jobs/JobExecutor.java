@@ -316,14 +316,19 @@ public final class JobExecutor {
    */
   void afterValidation(JobAttempt attempt) throws Unavailable {
     if (attempt.job().isCounted()) {
+      attempt.becomeOrdinary();
       recordValidation(attempt);
       return;
+    }
+    if (!attempt.record().hasSmallLogs()) {
+      attempt.becomeOrdinary();
     }
     tasks.once(
         "recording a validation",
         () -> {
           clock.sleep(attempt.record().hasSmallLogs() ? SMALL_CHECK : Duration.ZERO);
           if (attempt.isComputing()) {
+            attempt.becomeOrdinary();
             recordValidation(attempt);
           }
         });

@@ -222,6 +222,7 @@ final class LeaseQueue {
     taker.lastCall = call.number();
     taker.silentAtNanos = now + QueuePace.silence(period(), call.waitMillis()).toNanos();
     taker.smallJobMillis = call.smallJobMillis();
+    taker.oneWayMillis = QueuePace.oneWay(members.getAsInt()).toMillis();
     taker.needs = call.searches();
     if (call.searches().helping() != null) {
       taker.restsUntilNanos = now;

@@ -41,6 +41,10 @@ final class Taker {
   String lastOffered;
   long restsUntilNanos;
   long smallJobMillis;
+
+  /** What a call may wait on its way. Its small jobs must last until the next ones have come. */
+  long oneWayMillis;
+
   long lastCall;
   long silentAtNanos;
 
@@ -63,7 +67,8 @@ final class Taker {
 
   /** The slots that the job takes here. */
   int slotsOf(Ticket job) {
-    return Math.clamp(Ticket.A_CORE * smallJobMillis / MILLIS_A_CORE, job.slots(), Ticket.A_CORE);
+    long millisACore = Math.max(MILLIS_A_CORE, oneWayMillis);
+    return Math.clamp(Ticket.A_CORE * smallJobMillis / millisACore, job.slots(), Ticket.A_CORE);
   }
 
   /** In slots for each core. */

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.cluster.peer.LeaderRoute;
 import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What the keepers are asked must not grow with the cluster. */
 @Isolated
 class QueueTrafficTest {
-  private static final int KEEPERS = 5;
+  private static final int KEEPERS = FixedRoute.KEEPERS;
   private static final int SECONDS = 30;
 
   /** The second has a worker's calls come as fast as they can, as if it were always busy. */
@@ -70,6 +69,49 @@ class QueueTrafficTest {
         });
   }
 
+  /** Jobs of 5 s are full-size runs, and those of 0.2 s small ones on a cold node. */
+  @ParameterizedTest
+  @CsvSource({"200, 5, 60", "200, 0.2, 8", "475, 5, 60", "1000, 5, 60"})
+  void hundredsOfNodesWithoutWorkersAreKeptBusy(int nodes, double jobSeconds, int seconds) {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var farm = new SimulatedFarm(cluster);
+          var requests = new AtomicIntegerArray(KEEPERS);
+          for (int at = 0; at < KEEPERS + nodes; at++) {
+            SimulatedNode node = cluster.start("n" + at, "");
+            var relay =
+                new QueueRelay(
+                    node.catalog(), node.peers(), new FixedRoute(at), bytes -> bytes, node.tasks());
+            relay.start();
+            if (at < KEEPERS) {
+              node.serve(counting(relay.endpoints(), requests, at));
+            } else {
+              var model = new ModelWorker(farm, node.tasks());
+              new LeaseLoop(node.id(), relay, model, model, () -> false, node.tasks())
+                  .start(() -> Optional.of(new Capacity(Capacity.Kind.NODE, 1, 1000, false)));
+            }
+          }
+          farm.sleep(30);
+          for (int job = 0; job < nodes * (2 * seconds / jobSeconds + 2); job++) {
+            farm.send("night", jobSeconds * cluster.random().nextDouble(0.5, 1.5));
+          }
+          farm.sleep(seconds / 2.0);
+          IntStream.range(0, KEEPERS).forEach(keeper -> requests.set(keeper, 0));
+          farm.done.clear();
+          farm.sleep(seconds);
+
+          double used = farm.done.stream().mapToDouble(it -> it.seconds()).sum() / seconds / nodes;
+          System.out.printf(
+              "%d nodes, jobs of %s s: %.2f is used, with %s requests in %d s%n",
+              nodes, jobSeconds, used, requests, seconds);
+          assertThat(used).isGreaterThan(0.9);
+          assertThat(farm.begun).doesNotHaveDuplicates();
+          assertThat(IntStream.range(0, KEEPERS).map(requests::get).max().orElseThrow())
+              .isBetween(1, 100 * seconds);
+        });
+  }
+
   private static List<PeerEndpoint> counting(
       List<PeerEndpoint> endpoints, AtomicIntegerArray requests, int keeper) {
     return endpoints.stream()
@@ -82,23 +124,5 @@ class QueueTrafficTest {
                       return it.handler().handle(call);
                     }))
         .toList();
-  }
-
-  /** The first node leads. */
-  private record FixedRoute(int node) implements LeaderRoute {
-    @Override
-    public Optional<Object> term() {
-      return Optional.<Object>of(this).filter(_ -> node == 0);
-    }
-
-    @Override
-    public Optional<String> next() {
-      return Optional.of("n" + (isKeeper() ? 0 : node % KEEPERS)).filter(_ -> node > 0);
-    }
-
-    @Override
-    public boolean isKeeper() {
-      return node < KEEPERS;
-    }
   }
 }

@@ -54,11 +54,21 @@ final class SimulatedFarm {
   private final Map<CheckId, Open> sent = new HashMap<>();
 
   SimulatedFarm(SimulatedCluster cluster, int count) throws IOException, InterruptedException {
+    this(cluster, KEEPERS, count);
+  }
+
+  /** It has no nodes at all, until the caller starts some. */
+  SimulatedFarm(SimulatedCluster cluster) throws IOException, InterruptedException {
+    this(cluster, List.of(), 0);
+  }
+
+  private SimulatedFarm(SimulatedCluster cluster, List<String> keepers, int count)
+      throws IOException, InterruptedException {
     this.cluster = cluster;
     clock = cluster.clock();
     rows = new RowFixtures(cluster.keepers().catalog());
     rows.addSuite("suite", "[p]\nquery = 'possibly true'\n[q]\nquery = 'possibly false'", 2);
-    for (String keeper : KEEPERS) {
+    for (String keeper : keepers) {
       start(keeper);
     }
     for (int i = 0; i < count; i++) {
