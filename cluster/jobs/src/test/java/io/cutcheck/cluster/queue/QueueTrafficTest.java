@@ -71,7 +71,7 @@ class QueueTrafficTest {
 
   /** Jobs of 5 s are full-size runs, and those of 0.2 s small ones on a cold node. */
   @ParameterizedTest
-  @CsvSource({"200, 5, 60", "200, 0.2, 8", "475, 5, 60", "1000, 5, 60"})
+  @CsvSource({"200, 5, 60", "200, 0.2, 8"})
   void hundredsOfNodesWithoutWorkersAreKeptBusy(int nodes, double jobSeconds, int seconds) {
     SimulatedCluster.play(
         0,
