@@ -113,6 +113,8 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [stored-form](stored-form.md) | runs are stored as they were uploaded; a cache of their columns was tried twice, and removed |
 | | [compressing-uploads](compressing-uploads.md) | plain logs are stored as a seekable `.tar.zst` |
 | | [upload-passes](upload-passes.md) | the digest comes from the parser's pass, and each node hashes a new file once |
+| | [quick-failover](quick-failover.md) | a dead, frozen or starved machine: ending a leader's session, and limits that are short only on a steady cluster |
+| | [awaited-jobs](awaited-jobs.md) | a plain upload's job goes first; what seven loosened tests had hidden |
 | | [early-answers](early-answers.md) | an upload is only stored, and its job validates it; why no batch passes meanwhile |
 | | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |

@@ -41,7 +41,7 @@ A job's memory is a guess. If that proves too low, the job is put back and runs 
 ## What it costs
 
 - A rejected run's bytes are on three disks until clean-up takes them. A rejected upload also fixes what its suite's name means in its batch, as a valid one does.
-- A plain `PUT` waits behind its batch's backlog, and gets 503 after 75 s. Its run keeps its place.
+- A plain `PUT` waited behind its batch's backlog, and got 503 after 75 s. [Its job now goes first](awaited-jobs.md).
 - Reading and checking are one job, so the last runs of a burst end less evenly.
 
 ## A burst of copies
@@ -93,8 +93,6 @@ Reads from files and sockets were 10 and 13 times the size, where the count abov
 ## Next
 
 - Measure a small run's CPU on warm nodes, overload with full-size runs, and a storing node's CPU for each byte.
-- A slow node that copies much starves its own job: one of 14 s took 70 in `theLeaderChecksOnlyWhatTheOthersHaveNoTimeFor`, seed 2, and counted as long for 6 s of that.
-- A plain `PUT` could go ahead of uploads that nobody waits for, within its batch's line.
 - The audit's clients send no `Prefer`, but for `submit`. The model of `audit race` does not know that a rejected upload fixes its batch's suite.
 - Send the second and third copy from the buffers as they arrive, which would save two reads.
 - A run that comes in two encodings is matched by comparing events with the stored run. If that has expired, it counts twice. A digest of events, not of bytes, would close this.

@@ -12,6 +12,8 @@ The dispatcher slept through the pause while it held the job by its name.
 
 It reads the claim every 3 s, and lets go of the job as soon as that has changed or gone. That also covers a check that is cancelled and asked again.
 
+Since [the one queue](../one-queue.md) the pause is the leader's, and belongs to the job. The script could not set up while a run whose first job killed its node stayed unvalidated, and so hidden; [that is mended](../awaited-jobs.md).
+
 ## Test
 
 `StrandedJobsTest.aNewJobDoesNotSitOutThePauseOfOneThatHadItsName`.

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,54 @@ class ObjectStoreTest {
       api.get(run.reportPath()).is(503);
       api.persist("PUT", "/v1/runs/run", run.bytes()).is(200);
       run.assertIntact(api);
+    }
+  }
+
+  /** {@code -Doutage.seconds=600} makes it a long one. A worker is replaced every 25 s of it. */
+  @Test
+  void jobsOutlastAnOutageOfTheBucketAndTheLossOfAllWorkers() throws Exception {
+    Path noJobs = Files.createFile(folder.resolve("no-jobs"));
+    Map<String, String> withheld = Map.of("CUTCHECK_NO_JOBS_WHILE", noJobs.toString());
+    try (var s3 = startS3();
+        var cluster = TestCluster.withWorkers(folder.resolve("cluster"), 1, 2, false, s3.flags())) {
+      List<Machine> workers = List.of(cluster.worker(0), cluster.worker(1));
+      workers.forEach(Machine::kill);
+      cluster.node(0).stop();
+      cluster.node(0).start(withheld);
+      cluster.awaitReady(0);
+      Api api = cluster.api(0);
+      var runs = new ArrayList<Sample>();
+      for (int seed = 1; seed <= 4; seed++) {
+        Sample run = Sample.of(folder, "run" + seed, seed);
+        run.putSuite(api);
+        api.sendOnce(
+                api.request(run.uploadPath())
+                    .header("Prefer", "respond-async")
+                    .PUT(BodyPublishers.ofByteArray(run.bytes())))
+            .is(202);
+        runs.add(run);
+      }
+
+      s3.server().kill();
+      Files.delete(noJobs);
+      for (Machine worker : workers) {
+        worker.start();
+      }
+      for (int second = 1; second <= Integer.getInteger("outage.seconds", 10); second++) {
+        Thread.sleep(1000);
+        if (second % 25 == 0) {
+          workers.get(second % 2).kill();
+          workers.get(second % 2).start();
+        }
+      }
+      workers.forEach(Machine::kill);
+      workers.getFirst().start();
+      s3.startServer();
+
+      for (Sample run : runs) {
+        run.assertIntact(api);
+      }
+      assertThat(api.persist("/v1/cluster").json().get("alarms")).isEmpty();
     }
   }
 
