@@ -28,6 +28,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [reading-producers](reading-producers.md) | real exports, ShiViz files and tars; what the cookbook had assumed |
 | | [column-logs](column-logs.md) | a second encoding of logs: the review of its specification, the tape, and the writers |
 | | [column-reader](column-reader.md) | reading and converting column logs; when two logs are the same; why no parser is generated |
+| | [run-identity](run-identity.md) | a batch knows a run by a digest of its trace, in any encoding |
 | | [outside-assumptions](outside-assumptions.md) | the JVM's exit codes and options, TOML 1.1, and dependencies |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
 | deciding | [planning](planning.md) | go by a query's meaning, not its spelling |
@@ -116,6 +117,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [quick-failover](quick-failover.md) | a dead, frozen or starved machine: ending a leader's session, and limits that are short only on a steady cluster |
 | | [awaited-jobs](awaited-jobs.md) | a plain upload's job goes first; what seven loosened tests had hidden |
 | | [early-answers](early-answers.md) | an upload is only stored, and its job validates it; why no batch passes meanwhile |
+| | [slow-nodes](slow-nodes.md) | how uploads and copies pass over a node that is behind |
 | | [nightly-habits](nightly-habits.md) | recurring names, suite versions, and deleting batches |
 | speed | [start-up-and-memory](start-up-and-memory.md) | the JVM's settings, and the launcher |
 | | [one-core](one-core.md) | less copying and compiling, and a node's garbage collector |

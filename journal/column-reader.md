@@ -108,6 +108,7 @@ The gap was known, and misjudged as needing two different clients. Comparing eve
 So a converted log now starts with its JSON's SHA-256, in a frame that zstd skips, and the run has the digest that its JSON has, also in catalogs of 3.1. The client pays for one hash of the text, which the timings above lack: about 0.4 s a run.
 
 That digest is the sender's word. It never makes two uploads under one name the same. A false one can make a batch count two runs as one, or let other logs, which are then checked, take the place of an expired run that had not been asked every suite.
+Both were later replaced by [a digest of the trace](run-identity.md).
 
 **2. A stored tar with a file named `x.cut`.** The run's row could say which endings were logs, but a restored run and `verify` have no row. A stored run's `.cut` files are logs if it has no JSON log, or if they all pass tests that
 every run passed that 4.0 accepted: the magic, the folder, one log for a process, and the manifest. So no accepted log can be left out, and only mixed runs are looked into.
@@ -126,7 +127,7 @@ One thread merges all columns of strings for that. Sorting the strings would hav
 
 ## Next
 
-1. Keep a converted run's own digest beside the stated one, for taking an expired run's place.
+1. The scrubber's hashing was about 150 ms a run in a later profile. It goes by the clock and not by the run, but the nodes' figures above include it.
 2. A job hashes a file that its node has just hashed as it arrived (25 to 80 ms).
 3. The converter parses at the reader's speed, and then spends as long again in the encoder, one call a value. Whole columns would be quicker.
 4. A cold `check` of columns has only the quick compiler, which makes no vector instructions. It was not tried with the other.

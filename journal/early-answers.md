@@ -95,4 +95,4 @@ Reads from files and sockets were 10 and 13 times the size, where the count abov
 - Measure a small run's CPU on warm nodes, overload with full-size runs, and a storing node's CPU for each byte.
 - The audit's clients send no `Prefer`, but for `submit`. The model of `audit race` does not know that a rejected upload fixes its batch's suite.
 - Send the second and third copy from the buffers as they arrive, which would save two reads.
-- A run that comes in two encodings is matched by comparing events with the stored run. If that has expired, it counts twice. A digest of events, not of bytes, would close this.
+

@@ -120,10 +120,10 @@ Cold, the first 2,750 runs took 150 s, against 235.
 
 ## What stands in the way, largest first
 
-1. **An upload has no lease.** A job moves off a slow machine, but an upload stays. A client should choose the node with the fewest of its uploads open, a node that is behind should refuse before it takes the bytes, and a late command should not cost the bytes again. That is most of the 4.8 s of idling.
+1. **An upload has no lease.** A job moves off a slow machine, but an upload stays. A client should choose the node with the fewest of its uploads open, a node that is behind should refuse before it takes the bytes, and a late command should not cost the bytes again. That is most of the 4.8 s of idling. [slow-nodes](slow-nodes.md) has what was built for it.
 2. **The questions:** about 3.6 s of a worker's 4.3, against a guessed limit of 0.2.
 3. **Six passes over the network for each byte,** 1.4 s on the nodes. A node that checks the runs that it holds saves two of them, so nodes without workers may be the better night on such machines. That was not run with columns, and the pacing of 475 nodes has only been simulated.
-4. The nodes' 7% of checking threads is not explained, since they logged no check.
+4. The nodes' 7% of checking threads is not explained, since they logged no check. By reading, it was the digest of each upload that came again, which is no longer taken.
 
 ## The third night: the question
 
