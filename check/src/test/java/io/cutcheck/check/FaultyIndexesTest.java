@@ -64,7 +64,7 @@ class FaultyIndexesTest {
       delimiter = '|',
       textBlock =
           """
-          TimestampRanks | times.compare(examples.topInt(), event) != 0 | times.floorOf(event) - times.floorOf(examples.topInt()) > 1000
+          TimestampRanks | floors[at - 1] != floors[at]                 | floors[at] - times.floorOf(examples.topInt()) > 1000
           MapVariable    | states[change] <= state                      | states[change] < state
           MapVariable    | holders.set(holder);                         | holders.set(holder, holder != 7);
           MapVariable    | counts.set(assignments++, size);             | counts.set(assignments++, size - 1);

@@ -46,6 +46,11 @@ class AgainstCpSatTest {
       List<Inference> proof = new ArrayList<>();
       Maximiser.Result whole = solve(instance, 0, Long.MAX_VALUE, proof);
       assertThat(whole.bound()).as("seed %d", seed).isEqualTo(optimum);
+      // Without cliques the cores must do all the work, and some instances would take minutes.
+      Exclusions none = Exclusions.none(instance.objective().literals().length);
+      assertThat(Maximiser.solve(instance, none, 0, 1_000_000, proof::add, _ -> {}).bound())
+          .as("seed %d, with no exclusions", seed)
+          .isGreaterThanOrEqualTo(optimum);
       withCores += proof.stream().anyMatch(Inference.Core.class::isInstance) ? 1 : 0;
       if (optimum == Maximiser.INFEASIBLE) {
         infeasible++;
