@@ -131,5 +131,5 @@ I did not switch rules off under the tests' own corpora or the oracle for runs o
 - **Still twice.** `split.Residual` and `window.CutFunction` are both a formula that is restricted to a box; merging would save about 380 lines. One keeps messages in flat arrays and asks a lazy box, and the other has a node for each message, so it needs measuring.
   In the checker, `RuleCompiler` and `ExprCompiler` both evaluate expressions. Merging would save about 250 lines, and put hooks into the one package on which every witness rests. I left it.
 
-The five modules have grown by 27,400 lines since 3.1, nearly all for what users can now do: 4,400 in `trace`, 4,600 for windows, 3,600 in the two joins, 3,400 for histories, 2,900 in `query`, and 2,700 for derived variables.
+At `db0321de3` the five modules had grown by about 27,400 lines since 3.1, and by `9ab3f81a3` they had 121,500. Those 27,400 are nearly all for what users can now do: 4,400 in `trace`, 4,600 for windows, 3,600 in the two joins, 3,400 for histories, 2,900 in `query`, and 2,700 for derived variables.
 102,000 would take dropping four or five of those six.

@@ -36,5 +36,6 @@ Dominance then added 86 sites. I read those of them that survive too: each keeps
 
 ## CP-SAT
 
-`AgainstCpSatTest` has 150 instances that are shaped like windows, with up to 600 variables, where brute force had stopped at 11. The optimum agreed on all. It takes 4 s, and its native library is a download of 26 MB, for Linux on x86-64 only.
+`AgainstCpSatTest` has 150 instances that are shaped like windows, with up to 600 variables, where brute force had stopped at 11. The optimum agreed on all. It takes 7 s, and its native library is a download of 26 MB, for Linux on x86-64 only.
+Once cliques had got better, too few instances needed cores, so each is also solved without exclusions. That has a limit on steps: without one, the test had not ended after ten minutes.
 It is an oracle for the solver, and not for the encodings.
