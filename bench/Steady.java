@@ -136,7 +136,15 @@ class Steady {
   String upload(int number, String against) throws Exception {
     String run = client + "-" + number;
     var options = new UploadOptions(against, batch, Map.of(), false, IgnoredFiles.NONE);
-    var result = cluster.store(run, tars.get(number % tars.size()), options);
+    // A file that a batch has had under another name is parsed before it is taken, which no real night pays for.
+    Path tar = tars.get(number % tars.size());
+    Path own = Files.createLink(tar.resolveSibling(run + ".tar"), tar);
+    UploadResult result;
+    try {
+      result = cluster.store(run, own, options);
+    } finally {
+      Files.delete(own);
+    }
     if (!(result instanceof UploadResult.Stored)) {
       throw new AssertionError(run + ": " + result);
     }

@@ -118,7 +118,7 @@ The limit is 1.33 s a run: 0.62 to load columns, as the trial did; 0.06 for four
 
 Cold, the first 2,750 runs took 150 s, against 235.
 
-## What stands in the way, largest first
+## What stood in the way then, largest first
 
 1. **An upload has no lease.** A job moves off a slow machine, but an upload stays. A client should choose the node with the fewest of its uploads open, a node that is behind should refuse before it takes the bytes, and a late command should not cost the bytes again. That is most of the 4.8 s of idling. [slow-nodes](slow-nodes.md) has what was built for it.
 2. **The questions:** about 3.6 s of a worker's 4.3, against a guessed limit of 0.2.
@@ -128,4 +128,61 @@ Cold, the first 2,750 runs took 150 s, against 235.
 ## The third night: the question
 
 **Do uploads still pile up at slow machines, and what does the leader's destruction add to a busy night?** The pile-up came from machines whose host took their cores, and from a network that costs CPU, and one machine has neither.
-It needs some dozens of nodes, so that a few are slow, and not 500. So the night stays at 20,000 full-size runs, on 40 nodes and 100 workers: the split that the last night's costs call for.
+It needs some dozens of nodes, so that a few are slow, and not 500. So the night stays at 20,000 full-size runs, on the fewest nodes whose disks hold it: 72, with 180 workers, which is the split that the last night's costs call for.
+
+## The third night: `57e1c80f8`, column logs, 72 nodes, 5 keepers and 180 workers
+
+Sixteen clients each kept 36 runs open (`all:36:1250`), and had all the nodes. Uploads now [pass nodes that are behind](early-answers.md).
+
+**The first try measured a fault of the benchmark,** and was stopped after 7,900 runs, at about 23 a second. A profile of a node showed it parsing every upload, for 30% of its core.
+`Steady.java` sent one file under many names, and a batch must tell such a repeat by its events. A real night never does that. Each upload now has a path of its own.
+The earlier nights had the same fault, at a lower price: it is probably the second one's unexplained 7%. So a part of the gain below is the benchmark's.
+
+**20,000 runs then took 576 s, all as local, on about half of the last night's machines. The limit is 106 s, so that is 5.5 times the limit,** and 496 runs an hour a core, from 257.
+The limit is the last night's 1.33 s a run, over 252 cores. The processes had had 9,000 runs before, and not 2,750. A run cost 5.9 s of the machines' CPU, from 6.7.
+
+| seconds until | half | 90% | the last |
+| --- | --- | --- | --- |
+| runs are acknowledged | 283 | 506 | 568 |
+| runs are decided | 292 | 516 | 576 |
+| a machine has stored its last copy | 566 | 568 | 571 |
+| a machine has checked its last run | 568 | 572 | 580 |
+
+| seconds for one run | median | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| to its acknowledgement | 6.3 | 21.0 | 34.4 |
+| to its final report | 14.8 | 45.9 | **149** |
+
+| share of the first 572 s, and seconds a run | workers | nodes | keepers | clients |
+| --- | --- | --- | --- | --- |
+| computing: reading and checking | **72%, 3.72** | 11%, 0.23 | | |
+| computing: the compiler and the collector | 4%, 0.23 | 5%, 0.11 | 1% | 2% |
+| sending and storing, in the process | 3%, 0.15 | **28%, 0.58** | 40% | 10%, 0.09 |
+| sending: the kernel's network, the tunnel and other processes | 4%, 0.19 | **31%, 0.64** | 20% | 10%, 0.09 |
+| waiting for a core that the host had taken | 3%, 0.13 | 21%, 0.43 | 11% | 10% |
+| waiting for the disk | 0% | 0% | 0% | 0% |
+| idle | 14%, 0.74 | 4%, 0.08 | 27% | 67% |
+| MB received, sent and written | 25, 0, 2 | 76, 76, 74 | | 0, 24, 0 |
+
+**The machines were busy, and the pile-up is gone.** Workers idled 14%, from 48%. Nodes received 76 MB a run where three copies are 72, from 89. The slowest 1% of acknowledgements took 21 s, from 116.
+
+**The tail is 8 s.** The last machine was a node that had lost 126 s to its host, and was checking a run with what storing left of its core. That is probably also why some reports took minutes: every node held a job while it had no time for one.
+
+### The leader's destruction
+
+The same cluster then got 70% of that rate, evenly (`night:1.53:150`), and the machine of the catalog's leader was destroyed after about 100 s. It was tried once. All 3,680 reports were as local.
+
+| runs that were due, in seconds from the fault | -90 to -20 | -10 | 0 | 10 | 20 | 30 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| median wait | 6.6 to 7.3 | 8.8 | 20.2 | 17.4 | 27.7 | 37.8 | 33.1 |
+| slowest 1% | 9.7 to 11.5 | 24.5 | **79.0** | 68.9 | 57.9 | 53.1 | 42.6 |
+
+**It added 68 s, where the bar is 3, and the cluster had not recovered when the load ended.** 3.0 added 13 s on 484 machines. A keeper led within about 2 s, but its own session was ended 2.5 s later.
+It then had no idle time for 70 s, acknowledgements came in bursts with 2 s between them, and 116 finished checks were thrown away because the catalog did not answer in time.
+
+## What stands in the way, largest first
+
+1. **The questions:** about 3.1 s of a run's 5.9, against a guessed limit of 0.2. Most of the distance from the limit is this guess.
+2. **A one-core leader has too little slack to recover.** See above.
+3. **Six passes over the network for each byte,** 1.6 s on nodes and workers, against 0.5. Nodes without workers would save two of them, and have still not been run with columns.
+4. A node that has no time for a job should not take one.
