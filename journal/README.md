@@ -48,7 +48,8 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [waiting-for-memory](waiting-for-memory.md) | keys fetched in blocks, costs that only some seeds show, and ten tunings that gained nothing |
 | | [joins](joins.md) | invariants about one shard, key or message, decided as a database would |
 | | [join-cliffs](join-cliffs.md) | aggregates before the fan-out, running aggregates, and zones that see their partners; the dearest questions left |
-| | [bands-and-turns](bands-and-turns.md) | one key's rows ordered once, six suites against 3.1, and where the time is now |
+| | [bands-and-turns](bands-and-turns.md) | one key's rows ordered once |
+| | [flat-profile](flat-profile.md) | six suites against 3.1, what small changes gained, and what stands in the way |
 | | [pruning](pruning.md) | which rules stay, even beside the solver, and why none counts on its place in the table |
 | | [window-bugs](window-bugs.md) | the bugs planted in the windows' checker that changed no finding; forged inferences; CP-SAT as an oracle |
 | | [writing-out-history](writing-out-history.md) | maps and earlier states as step functions, and sums whose products cancel |

@@ -66,6 +66,8 @@ The second of these bugs makes etcd's longest gap `incomplete`, since the opinio
 
 ## Next, in order
 
+[Repayment](repayment.md) and [the flat profile](flat-profile.md) say what came of these.
+
 1. Sums for each key. In the stream processor, `sink_ahead_of_sources` (27 s), `group_never_exceeds` (24 s) and `sink_ahead_of_state` (8 s) spend most of that in moving a box across the run, in `TickBox` and `ShrinkingBox`.
    It seems to be once for each key. A sweep for all keys together, with the sums as weights on events, might make it once.
 2. Counts of the holders of a key, as in `count(d.map[k] …)`, cost 600 to 1,000 ns a row.

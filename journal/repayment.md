@@ -14,5 +14,11 @@ Both opinions already had such a sweep, for graphs. The checker does the same bo
 
 That is the CPU time of engine and checker, by `bench/SuiteCosts.java`, on the run that was profiled. The first column is a cold round, and the second a second round; cold, the three now take 6.3 s.
 
+The edge cache was not looked at until the rule had landed. Its `more_copies_than_leases` had taken 7 s in a cold check, and took 1.2 s warm.
+
+**What it costs.** Where the sweep does not close every case, its work is added to that of the other rules: 171 to 292 M steps on one sum for each chain. In two of the three questions above, a third to a half of what is left is the join's first turn, which fails.
+
+**How it was checked.** `RepaymentTest` asks both opinions about five sums at their greatest value and one above, against brute force, with and without a skew. Of 51 bugs that `CheckerBugsTest` plants in `RepaymentCheck`, 25 are caught, 23 show no harm, 3 are not reached, and none escapes.
+
 **Not built.** A flow for each key on its own events needs the relays between them, which are of no key, and a walk that fails costs the whole window. Paying from the oldest fall would scan less,
 but fails where two consumers share a pool: the one that has heard of a new fall takes the old one, which the other needed.
