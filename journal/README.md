@@ -38,7 +38,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last; and why the join has replaced both |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
-| | [solver](solver.md) | windows and a MaxSAT solver for what the rules leave open; one budget; writing out by stretches; turns as units; their speed; a checker that calls the solver and trusts none of it; intervals and `tolerance` |
+| | [solver](solver.md) | windows and a MaxSAT solver for what the rules leave open; one budget; writing out by stretches; turns as units; their speed; dominance and the cover by cliques; a checker that calls the solver and trusts none of it; intervals and `tolerance` |
 | | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
 | | [counters](counters.md) | a flow network with a node for each change of the sum |
 | | [definitely](definitely.md) | conjunctions with no clocks, a schedule in linear time, and gates for the solver |

@@ -96,22 +96,6 @@ So 27 of 31 are confirmed in full within 120 s, and both open peaks have an inte
 With `-Dcutcheck.windowsFirst=true`, three outside fuzzers agreed on 15,000 checks, and the oracle for runs of middle size on 1,148.
 Of 607 bugs planted in `verify.solved`, those claims showed 397, of which 82 confirmed a false claim. 179 changed no finding, and 31 were not reached. [Those have since been reviewed](window-bugs.md).
 
-## What stays open
-
-- **Loosely linked systems.** In `bench/systems/stream_processor.py` one tick has 18,000 to 400,000 open events, since little flows back. Its distinct groups, its misdirected records and its sum of lags stay open, with wide intervals.
-- **Weighted sums near their peak,** such as the excess over quotas, and densely linked runs at 256 processes.
-- **A bound that follows from a law with a part left out,** when it is asked for each pool at its owner. No rule takes it, and as one large "or" it gives the solver no objective.
-
-## What comes next, in order
-
-1. Split within a tick, by events of the processes that hear least, in the engine and in the proof. The checker's tiling already takes any event.
-2. Bound by flows on the cases where a window has too many for cliques. A sum of lags against present owners is linear but for the moves.
-3. The single sweep above. Share one written-out term between the flows' attempt and the windows, and give the checker the workers.
-4. Local search within a window, for the near end of open peaks, and to spare the first turns their full effort.
-5. `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
-
-It made [no rule needless](pruning.md#the-third-round-after-the-solver).
-
 ## Two more systems, at the first try
 
 `bench/systems/block_store.py` and `stream_processor.py` have 60 questions each, written before any was tried, by somebody who knew the families that had been hard. Both have since been mended on, so neither is the final blind test.
@@ -121,3 +105,62 @@ One run of 512 processes and 2 million events each, on a busy machine:
 | --- | --- | --- | --- | --- |
 | block store | `76e47995` | 60 | 213 | three peaks of counts took 185 |
 | stream processor | `cfc401adc` | 54 | 1,018 | four peaks and one `definitely` stayed open, and one bound for each key was not confirmed |
+
+## Loosely linked systems
+
+**Problem.** The stream processor's ticks had up to 400,000 open events, and four of its peaks stayed open. The plan was to split within a tick and to bound by flows. Both were wrong guesses, and neither is built.
+The 400,000 were the events of its sinks, which never send, so nobody hears of them. Without those a tick has about 4,000. What was left after that was a poor cover by cliques.
+
+Steps are the engine's and the checker's, in millions, on one full-size run. `trials/caches` has the cache and the fresh questions.
+
+| question | before | dominance | and the conflict optimiser | and sizes by cost, and fewer cases |
+| --- | --- | --- | --- | --- |
+| streams: groups buffered | open, 169 to 403 | 1,830 + 1,050 | | 1,290 + 640 |
+| groups in flight | open, 205 to 511 | not done in 60 s | not done in 75 s | 5,590 + 3,940 (before the fewer cases) |
+| misdirected records | 6,330 + 1,800 | 880 + 630 | | 760 + 490 |
+| sum of the sinks' lags | open | 810 + 30 | | 250 + 20 |
+| lagging groups | 7,170 + 3,760 | 80 + 60 | | |
+| cache: bytes on their way to a loaded edge | | open at a budget of 4,000 | 1,850 + 6,930 | 800 + 1,490 |
+
+**Dominance** (`Dominance`, and `PureEvents` in the checker). Each event can raise the function, lower it, both or neither. A box keeps only the past of those that can raise it, and takes all that needs none of those that can lower it.
+That removes what a question does not read, and also a sink that it wants as far behind as possible. A window's size is then that of its trimmed box. A process that is never heard, and that the question wants neither early nor late, still fills each window.
+
+**The cover.** Iterated greedy colouring left cliques 1% to 20% above the best cut, and each unit of that took a core. Single windows, with 3 million steps for the conflict optimiser:
+
+| window | first fit | iterated greedy | conflict optimiser | tabu search from nothing | greedy by the optimiser's prices | and then tabu |
+| --- | --- | --- | --- | --- | --- | --- |
+| groups in flight | 220 | 214 | 197 | 193 | 188 | 194 |
+| objects wanted | 298 | 291 | 285 | 285 | 285 | 285 |
+| clients on loaded edges | 386 | 380 | 340 | 338 | 339 | 339 |
+| active tenants | 286 | 275 | 241 | 230 | 220 | 230 |
+| amounts to busy workers (weights 1 to 9) | 1,565 | 1,565 | 1,367 | 1,279 | 1,358 | 1,360 |
+| sources' lag (nearly linear) | 5,622 | 5,622 | 5,561 | 5,429 | 5,560 | 5,560 |
+
+The first three columns are upper bounds, and the others sets that were found. So the cliques' bound is nearly tight, and the prices act as the other side's solution. On a nearly linear sum the optimiser does what a flow would, which is why no flow was added. It needs no new inference, so the checker's replay is as it was.
+
+**Smaller changes.**
+
+- **Sizes by cost.** Probes are quadratic in a window, so larger windows now stop growing where that outweighs their overlap. Growing three times as fast cost about 15% more steps on seven peaks.
+- **Fewer cases.** Cases whose bounds on one process clash are not made, and those that can't overlap need no "first".
+- **A count that is saturated,** such as the different keys of 340 clients, closes at once only if one process's cases are adjacent. That took it from open to 1,770 + 1,550. The same order for plain products lost such a count, so they stay as listed.
+- **A fifth of the steps** goes to windows that were left open, since those raise the best value. This and a greedy completion of each of the solver's solutions came together. Full inboxes had been open after 7,660, and then took 5,890, in a trial that also made cases near the trivial bound.
+- **The greatest of several wide counts** had no objective. Each is now solved by itself: 8,380 became 2,010.
+- **Writing out once.** The windows take the term that the flows' attempt wrote. Restricting at every other halving saved under 10% of the checker's steps, and none of the engine's that I could measure.
+- **No use:** removing dominated members before colouring (it cost what it saved); prices that grow faster; fewer rounds of probes; cases near the trivial bound, which again lost a peak.
+
+**Confirmed or open.** A verdict by windows whose check runs out of steps is `incomplete`. The checker's free steps are far fewer than the engine's, so a small budget left an open peak without its farther bound. The loosest bound now gets the engine's free steps.
+
+**The prototype's 31 questions on seed 23,** which nothing was tuned on, once, with four JVMs on four cores and a load of 40 to 50: 27 were confirmed in full, each within 49 s of CPU. The same four as before are open, and both peaks among them have an interval. Active tenants is now 247 to 256.
+
+## What stays open
+
+- **Cost.** A hard peak takes 10 to 50 s on a busy core. For five of `edge_cache`'s, writing out and restricting are half of that, and encoding and solving a third. No method has over 5%. Each side builds a tree of objects for each window, and only flat arrays would change that by much.
+- **Counts of counts,** such as the edges with four clients or more: 72 to 160. That is a packing, whose bound needs counting, and the solver has only cliques and cores.
+- **Weights.** Sums of `max(0, …)` or `abs(…)` over several processes stay open. The amounts on their way to busy workers are closed for 73% of the run when the default budget ends.
+- **Equal values among all pairs** of 340 clients, as in `any(q.key == p.key and q != p …)`, did not end within 70 s. They should be written out by value, in the engine and in the checker.
+- **`definitely` near its threshold.** Busy workers are held up to 18 and avoidable from 22, and the suite asks about 20. On the cache, 25 is open for both counts that I tried, between 20 and 30 or 35. The greedy schedule never goes back; whether it or the gates are the weaker side is not known.
+- **Work in vain.** The rule `gate` spends 800 million steps before the windows, and a wide `possibly` up to 500 million on annealing.
+- **A bound that follows from a law with a part left out,** when it is asked for each pool at its owner.
+- `QuestionMemory` counts the kept stretches by their limit, only for peaks, and that has not been held against the live heap.
+
+The solver made [no rule needless](pruning.md#the-third-round-after-the-solver).
