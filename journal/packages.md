@@ -12,6 +12,7 @@ The first tables had two cycles. `Manifest` needed a record of `LogReader`, whic
 
 - **The model stays in `trace`'s own package.** The engine imports only that, so none of its files changed. The price is that a package and the one above it may use each other, as they already did in `detect`.
 - **Java has no visibility for a module's packages** short of `module-info`, so many members became public. `ArchitectureTest` holds the order of the packages instead.
+- **One slip:** it also renamed words in the documents, and so turned the HTTP header `Origin` into `InitialRows` in four of them. A check of the promises found that.
 - **Tests mostly stayed** in their module's own package, since they play whole simulated clusters.
 
 ## The catalog's cycles
@@ -43,7 +44,7 @@ The fingerprints of reports from before 3.0 are still read after the node serves
 
 ## The size
 
-**The bar is missed by over 15,000 lines, and the packages made it worse:** imports and package comments added about 1,000.
+**The bar is missed: the cluster has 78,300 lines, and the packages made it worse:** imports and package comments added about 1,000.
 
 | where we looked | found |
 | --- | --- |
