@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.PackedLongs;
 import io.cutcheck.trace.primitives.RankedSet;
 
@@ -80,9 +79,7 @@ public final class Field {
     return messages.memoryBytes() + values.memoryBytes();
   }
 
-  void addTo(ArrayHasher hash) {
-    hash.add(name + type);
-    hash.add(messages.bits());
-    values.addTo(hash);
+  PackedLongs values() {
+    return values;
   }
 }

@@ -1,6 +1,5 @@
 package io.cutcheck.trace;
 
-import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.PackedLongs;
 
 /** The label of every event, as a code in {@link Trace#strings}. No label reads as {@code ""}. */
@@ -27,7 +26,7 @@ public final class Labels {
     return codes.memoryBytes();
   }
 
-  void addTo(ArrayHasher hash) {
-    codes.addTo(hash);
+  PackedLongs codes() {
+    return codes;
   }
 }

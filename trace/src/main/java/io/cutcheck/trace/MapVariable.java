@@ -310,13 +310,9 @@ public final class MapVariable {
     return 4L * first.length + 12L * states.length + values.memoryBytes() + 44L * keyCount();
   }
 
-  void addTo(ArrayHasher hash) {
-    hash.add(name + type);
+  void addOwnersAndStatesTo(ArrayHasher hash) {
     hash.add(owners.toLongArray());
     hash.add(first);
     hash.add(states);
-    hash.add(changedKeys);
-    hash.add(keys.codes);
-    values.addTo(hash);
   }
 }

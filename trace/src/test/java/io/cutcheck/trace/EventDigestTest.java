@@ -3,7 +3,9 @@ package io.cutcheck.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,13 +27,46 @@ class EventDigestTest {
   @Test
   void isTheDigestThatCatalogsHold() throws Exception {
     assertThat(digestOf(LOGS))
-        .isEqualTo("e1-1fd7eefc0d97b21b966f00e46fb9138801be8235734a07876c78b24ee64163d5");
+        .isEqualTo("e1-3bff5c3b3ef00a2a327a984e75dcf72414249713d363c6039fb98b2fb3f46500");
   }
 
   @Test
   void spellingDoesNotCount() throws Exception {
     assertThat(digestOf(LOGS.replace(":", ": ").replace("m1", "first").replace("6.5", "6.50")))
         .isEqualTo(digestOf(LOGS));
+  }
+
+  @Test
+  void theOrderOfKeysDoesNotCount() throws Exception {
+    var random = new Random(1);
+    var digests = new HashSet<String>();
+    for (int spelling = 0; spelling < 20; spelling++) {
+      var content = new Random(2);
+      var log = new StringBuilder();
+      for (int event = 0; event < 200; event++) {
+        var parts = new ArrayList<>(List.of("\"z\":\"s" + content.nextInt(40) + "\""));
+        for (String map : List.of("numbers", "texts")) {
+          var patch = new ArrayList<String>();
+          for (int key = content.nextInt(9); key < 30; key += 1 + content.nextInt(9)) {
+            String value =
+                content.nextInt(4) == 0
+                    ? "null"
+                    : (map.equals("texts") ? "\"s%d\"" : "%d").formatted(content.nextInt(60));
+            patch.add("\"%s%d\":%s".formatted(key % 3 == 0 ? "s" : "", key, value));
+          }
+          Collections.shuffle(patch, random);
+          parts.add(
+              "\"%s\":%s"
+                  .formatted(map, event % 50 == 49 ? "null" : "{" + String.join(",", patch) + "}"));
+        }
+        Collections.shuffle(parts, random);
+        log.append(
+            "{\"label\":\"s%d\",\"set\":{%s}}\n"
+                .formatted(content.nextInt(90), String.join(",", parts)));
+      }
+      digests.add(digestOf(log + "|" + log));
+    }
+    assertThat(digests).hasSize(1);
   }
 
   @Test

@@ -26,21 +26,12 @@ public final class ArrayHasher {
     add(text.toCharArray());
   }
 
-  public void add(byte[] bytes, int length) {
-    add(length);
-    hash.update(bytes, 0, length);
-  }
-
   public void add(char[] all) {
     add(all.length, Character.BYTES, (from, count) -> buffer.asCharBuffer().put(all, from, count));
   }
 
   public void add(int[] all) {
-    add(all, all.length);
-  }
-
-  public void add(int[] all, int length) {
-    add(length, Integer.BYTES, (from, count) -> buffer.asIntBuffer().put(all, from, count));
+    add(all.length, Integer.BYTES, (from, count) -> buffer.asIntBuffer().put(all, from, count));
   }
 
   public void add(long[] all) {

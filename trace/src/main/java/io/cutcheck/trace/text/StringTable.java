@@ -1,7 +1,6 @@
 package io.cutcheck.trace.text;
 
 import io.cutcheck.trace.BadLogException;
-import io.cutcheck.trace.primitives.ArrayHasher;
 import io.cutcheck.trace.primitives.ByteWords;
 import io.cutcheck.trace.primitives.PrefixSums;
 import java.util.Arrays;
@@ -173,10 +172,5 @@ public final class StringTable {
     for (int number = 0; number < size; number++) {
       place(number);
     }
-  }
-
-  public void addTo(ArrayHasher hash) {
-    hash.add(starts, size + 1);
-    hash.add(texts, starts[size]);
   }
 }
