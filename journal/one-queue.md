@@ -114,9 +114,55 @@ The median wait of 64 s says little, since that core was full and the machine wa
 The audit's deck `workers` ran once, with three nodes, three workers and 16 faults, and kept all 32 statements that it tried. The protocol's check found a search with units uncovered: a worker had begun it, and workers wrote no `--protocol-log`.
 They do now. A shorter run, with five faults, passed that check, but no worker had led either of its two exhausted searches, so that case is yet to be seen passing.
 
+## At scale, and under overload
+
+All on four cores of a shared machine with a load of 45 to 65, with the client on the same cores, and each once. Every verdict was the planted one.
+
+**2,000 light workers** (`bench/LightWorkers.java`, one JVM) and three keepers, with tiny runs that were sent singly with 202. The goal names keepers of two cores each; here all five processes shared four.
+
+| | keepers' CPU, the leader first | slowest 1% of verdicts, s |
+| --- | --- | --- |
+| idle | 12%, 9%, 10% | |
+| 300 runs a second | 110%, 70%, 76% | 0.74 |
+| the same, in the 20 s after the leader was killed | | **4.3,** and 7.7 at worst |
+
+So the leader's death adds 3.6 s, where the goal is 3. Runs were acknowledged again after half a second, but blocks then took 0.7 s each for 8 s, on cores that were full. The worst six waited about as long as a lease lasts among so many, 6.6 s; that cause was not confirmed.
+
+**Hundreds of nodes and no workers,** simulated (`QueueTrafficTest`): the real relays, leader and loops, five keepers, and model jobs. It has no copies, no catalog calls but the queue's, and no cost for a request. No job was begun twice. The two larger sizes were run once, and are not in the build.
+
+| nodes | a job takes | cores in use | the queue's requests a second at the leader |
+| --- | --- | --- | --- |
+| 200 | 5 s; 0.2 s | 100%; 100% | 81; 79 |
+| 475 | 5 s | 100% | 89 |
+| 1,000 | 5 s | 92% | 79 |
+
+A machine's small jobs now last as long as a call may wait on its way. That was added before the first such simulation, so its own gain is not known.
+
+**Overload** on four nodes with no workers, with small payments runs. The nodes were still getting quicker, so each capacity is uncertain by a third. In the first three rows the client was short of CPU, and may have sent later than it meant to.
+
+| | capacity, runs a second | decided while more were offered |
+| --- | --- | --- |
+| plain uploads, 250 a second | about 61 | 38 (62%) |
+| the same at 330, with [at most 64 a core stored and unanswered](trials/queue/plain-upload-limit.patch) | 44 before, 69 after | 35 (50% to 80%), and 1,091 got 503 |
+| with 202, 140 a second | 107 | 91 (85%) |
+| with 202 and a client of higher priority, which kept its pace: 232 a second | 94 | 101 |
+| the same, 296 a second | 79 before, 94 after | 68 (72% to 87%) |
+
+**The goal of 90% was met once at twice the capacity, and is missed beyond. On nodes that also check, it can't be met at five times.** Five times the uploads leave 90% of the verdicts only if taking one costs under 2.5% of a run. The limit did not clearly help, since a waiting upload has already been received, so it was dropped.
+The other way is to refuse uploads for want of cores, which this design set out to end. With workers the two don't share cores, and the simulation's 99% should hold; that was not measured.
+
+**A pull request** of 900 small runs took 17 s behind 25 s of another batch's backlog, and 9 s alone, before and after: 1.9 times, where 2.5 are allowed. The goal's own sizes, 10,000 runs and an hour, were only simulated.
+
+**Workers and the bucket.** The audit with two workers kept every rule that it tried, through six faults: all workers killed, all replaced, a hung disk, and the leader killed, paused and cut off. `ObjectStoreTest.jobsOutlast…` ran once with the bucket away for 10 minutes, one of two workers replaced every 25 s, and then both killed: its four waiting runs got the local verdicts.
+
+## What stays of the workarounds for large clusters
+
+The uses of `Peers.isLarge` and `Peers.pace` are in `keeper`, `archive`, `store`, `migration` and `peer`, but for four that pace reads and saves in `jobs` and `node`. None belongs to bids, stealing or takeover. They pace the catalog's calls, the sessions and the store's upkeep, which 1,000 nodes without workers still have, so they can go only with that promise.
+A search for unused members of `jobs` found none that no test needs. It has grown to 10,800 lines, of which 2,100 share a node's cores and memory, for P72 and for "Every job ends".
+
 ## Next
 
-- Not measured: overload and faults with workers or on five nodes; 2,000 light workers (`bench/LightWorkers.java`); 1,000 nodes without workers; a small batch beside a real night; a small run's CPU; reading straight from a bucket.
-- A machine's room does not grow with the time that a call takes, so a very large cluster can't keep its cores busy with small runs.
+- Not measured: overload and faults' waits with workers, or with full-size runs; a pull request beside a night of large runs; a small run's CPU on warm nodes; reading straight from a bucket.
+- A machine's room for large jobs does not grow with the time that a call takes. That is the 8% at 1,000 nodes.
+- A node's job fetches its logs while it has the core. A worker fetches ahead.
 - With a bucket, no node is preferred for a first check, though the one that took the upload has it in its cache.
-- The uses of `Peers.isLarge` are all still there. They guard the catalog's calls and the members' sessions, which 1,000 nodes without workers still have.

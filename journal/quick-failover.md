@@ -29,7 +29,13 @@ And the runs that pile up during a stop are then checked in no useful order, so 
 | syncs of 2 s: a follower; the catalog's leader; ZooKeeper's | | 1.2; 0.6; 0.6 | 1.9; 1.5; 3.7 |
 
 The 8.3 s were jobs on sound nodes that fetched their logs from the starved one, for 2 s each, and held their cores meanwhile. So a starved node now tells its peers, and they make it their last choice.
-@SLOW@
+With that, at a load of 45 and the same rate, and a slowest 1% of 0.5 s without a fault:
+
+| seconds | slowest 1%: acknowledgement | verdict | the slowest |
+| --- | --- | --- | --- |
+| the catalog's leader has a tenth of a core | 2.5 | 4.1 | 5.9 |
+| a follower has; it had been the starved leader just before | 1.4 | 1.5 | 1.8 |
+| ZooKeeper's leader is frozen in a steady cluster: no write for 1.4 s | 2.3 | **4.0** | 4.7 |
 
 ## Ending the leader's session
 
@@ -47,7 +53,7 @@ A closed port needs no patience. So a busy cluster keeps its old limits. `Silent
 ## ZooKeeper's leader
 
 - ZooKeeper's client sleeps for up to a second before it reconnects, which was 0.6 to 0.8 s of each election. It has no setting. A keeper now interrupts that sleep, and pauses for up to 150 ms, twenty times at most.
-- A follower gives its leader up after 1 s, and not 2, if its own process has had no stall of 250 ms for a minute and no election either. I wanted to go by the gaps between the leader's pings, but `Follower` can't be subclassed. Machines of one cluster mostly stall alike. One follower was seen to leave after 1.1 s; an election with both steady was not timed.
+- A follower gives its leader up after 1 s, and not 2, if its own process has had no stall of 250 ms for a minute and no election either. I wanted to go by the gaps between the leader's pings, but `Follower` can't be subclassed. Machines of one cluster mostly stall alike.
 
 ## A tenth of a core
 
@@ -59,6 +65,6 @@ Reports of small runs now wait 400 ms for company, and not 1 s. What that gains 
 
 ## What stands in the way
 
-- A frozen machine of any kind is at the goal of 3 s or a little over it. 2.5 s of that are the client's, so a quicker probe, or a second attempt elsewhere after half a second, is the next step.
+- A frozen machine of any kind adds 2.4 to 3.5 s, where the goal is 3. Up to 2.5 s of that are the client's, so a quicker probe, or a second attempt elsewhere after half a second, is the next step.
 - A starved leader of ZooKeeper keeps the lead.
 - From 50 nodes on, a frozen leader still has its 2 s.
