@@ -44,9 +44,7 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
             .map(Outcome.Witness::cut)
             .orElseGet(explainer.trace().events()::fullCut);
     try {
-      return key(explainer.valuesOfFacts(cut).evaluator())
-          .map(key -> withKey(verdict, key))
-          .orElse(verdict);
+      return key(explainer.valuesOfFacts(cut)).map(key -> withKey(verdict, key)).orElse(verdict);
     } catch (QueryError e) {
       return warned(verdict, "does not fit this run: " + e.getMessage());
     } catch (OutOfSteps | CheckerLimitReached _) {
@@ -57,14 +55,15 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
   }
 
   /** Empty if the witness makes true no {@code any} whose names the cause reads. */
-  private Optional<String> key(CutEvaluator evaluator) {
+  private Optional<String> key(WitnessValues values) {
+    CutEvaluator evaluator = values.evaluator();
     for (Cause.Reading reading : question.notes().cause().orElseThrow().readings()) {
       Optional<List<BoundMember>> names = namesFor(reading, evaluator);
       if (names.isPresent()) {
         List<CauseFit> items = CauseFit.of(reading, question, explainer.trace());
         boolean isTuple = reading.value().isTuple();
         String text =
-            String.join(", ", Lists.map(items, it -> spell(it, isTuple, evaluator, names.get())));
+            String.join(", ", Lists.map(items, it -> spell(it, isTuple, values, names.get())));
         return Optional.of(shortened(isTuple ? "(" + text + ")" : text));
       }
     }
@@ -88,12 +87,13 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
   }
 
   private static String spell(
-      CauseFit item, boolean quoted, CutEvaluator evaluator, List<BoundMember> names) {
+      CauseFit item, boolean quoted, WitnessValues values, List<BoundMember> names) {
+    CutEvaluator evaluator = values.evaluator();
     return switch (item.type()) {
       case BOOLEAN -> Boolean.toString(evaluator.value(item.value(), names) != 0);
       case INTEGER -> evaluator.keyText(item.value(), names);
       case STRING -> {
-        String text = evaluator.keyText(item.value(), names);
+        String text = evaluator.keyText(values.branchOf(item.value()), names);
         yield quoted || needsQuotes(text) ? Json.quote(text) : text;
       }
     };

@@ -1,6 +1,7 @@
 package io.cutcheck.check;
 
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.UnboundNames;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.JoinedValues;
 import io.cutcheck.verify.witness.CutEvaluator;
@@ -15,5 +16,14 @@ record WitnessValues(CutEvaluator evaluator, JoinedValues joined, int[] cut, Met
   long of(Expr expr, List<BoundMember> around) {
     return (around.isEmpty() ? joined.at(cut, expr, meter) : OptionalLong.empty())
         .orElseGet(() -> evaluator.value(expr, around));
+  }
+
+  /** The branch that a choice comes to, as far as its conditions read no name from outside. */
+  Expr branchOf(Expr expr) {
+    return expr instanceof Expr.Conditional it
+            && !it.condition().hasTabularForm()
+            && UnboundNames.of(it.condition()).isEmpty()
+        ? branchOf(joined.isTrue(cut, it.condition(), meter) ? it.then() : it.otherwise())
+        : expr;
   }
 }

@@ -6,6 +6,7 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -27,6 +28,13 @@ public record JoinedValues(JoinChecker joins, ClockSkew skew) {
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return OptionalLong.empty();
     }
+  }
+
+  /**
+   * A condition that has no graph and reads no name from outside. It may throw {@link OutOfSteps}.
+   */
+  public boolean isTrue(int[] cut, Expr condition, Meter meter) {
+    return new WitnessCheck(joins, skew, List.of(), meter).isTrue(condition, cut);
   }
 
   private static boolean isTotalOfPairs(Expr expr) {

@@ -24,7 +24,12 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   /** Why the cut is no witness, if it is none. */
   Optional<String> fault(Expr predicate, int[] cut) {
     if (predicate.hasTabularForm()) {
-      return evaluated(predicate, cut, meter);
+      return evaluated(new Expr.BooleanLiteral(true, predicate.span()), cut, meter)
+          .or(
+              () ->
+                  isTrueByParts(predicate, cut)
+                      ? Optional.empty()
+                      : evaluated(predicate, cut, meter));
     }
     try {
       return evaluated(predicate, cut, firstTurn());
@@ -45,6 +50,16 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
     } catch (OutOfSteps _) {
       return joined(predicate, cut).orElseGet(() -> evaluator(cut, meter).isTrue(predicate));
     }
+  }
+
+  /** The operands that have no graph get the join's turn too. */
+  private boolean isTrueByParts(Expr predicate, int[] cut) {
+    return switch (predicate) {
+      case Expr _ when !predicate.hasTabularForm() -> isTrue(predicate, cut);
+      case Expr.And it -> it.operands().stream().allMatch(part -> isTrueByParts(part, cut));
+      case Expr.Or it -> it.operands().stream().anyMatch(part -> isTrueByParts(part, cut));
+      default -> evaluator(cut, meter).isTrue(predicate);
+    };
   }
 
   private Meter firstTurn() {

@@ -109,6 +109,16 @@ public final class GraphSolver {
                 new Derivation.FalseOperand(guards.size() - 1, steps)));
       }
     }
+    // A witness among the plain ones spares listing the graphs of the others.
+    List<Expr> plain = Lists.filter(alternatives.children(), it -> !it.hasTabularForm());
+    if (alternatives.hasTabularForm()) {
+      for (Expr alternative : plain) {
+        if (plan(alternative) instanceof Conclusion.Witness it) {
+          return withGuards(
+              new Decision.Held("guard", it.cut(), Optional.empty(), it.tuple()), operands, guards);
+        }
+      }
+    }
     return switch (decide(query.asking(Modality.POSSIBLY, alternatives), context)) {
       case Decision.NeverHeld it ->
           Optional.of(
