@@ -35,6 +35,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [rules](rules.md) | one table of rules that leave derivations, and one meter |
 | | [graphs](graphs.md) | edges as intervals, two rankings before any search, and registers by levels |
 | | [histories](histories.md) | searching a key's orders, what makes that end, and Jepsen's workloads |
+| | [timed-histories](timed-histories.md) | one schedule with no clocks, failures among many clients, and the limit against Porcupine |
 | | [several-sums](several-sums.md) | cutting planes over flows, and where to split |
 | | [pairs-and-clocks](pairs-and-clocks.md) | two intervals at once: walks first, clocks last; and why the join has replaced both |
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |

@@ -49,7 +49,7 @@ The three were added together, and not measured apart.
 Wrong guesses: that the operations around a stall would show a queue's failure, where the dequeue that does is 20,000 answers later; and that an item which nobody finds
 should be enqueued as late as possible, which can rule out a dequeue that finds the queue empty. The second went out with the last column's change.
 
-## Against Porcupine: the bars are missed
+## Against Porcupine, at first
 
 Seconds from start to exit, three times in turn. Ours is `check` of the imported run, with reading and confirming; Porcupine reads rows of integers, and confirms nothing.
 
@@ -85,7 +85,9 @@ Of the public histories whose workloads we have, all agree but three, which upst
 Three choices were needed to agree:
 
 - Porcupine takes each failed compare-and-set for a mismatch, and Knossos takes none. The default is Knossos's, unless the error says so. All 102 of etcd get Porcupine's answer even so.
-- Knossos lets a read of nil match anything. We do only where the register can never hold nil, and say so. **That would pass a store that loses a key and answers nil**, if `--initial` is given.
+- Knossos lets a read of nil match anything, and 89 of its valid histories have such a read though its model starts at 0. At first we ignored those reads where the register could never hold nil, which passed a store
+  that loses a key. But in all 120 of its register histories, each such read begins before any answer has shown another value: the key had not been created. So such a key starts as nil, and every read counts.
+  Taking `--initial` as a write that may come at any time was the other rule; it would pass a stale read of that value.
 - A counter that is never read passes, with a warning.
 
 We infer more than Elle does by default: that a write follows what its transaction read, and at the strong levels that a register's versions keep real time. Both follow from the level.
@@ -96,12 +98,4 @@ We infer more than Elle does by default: that a write follows what its transacti
 The checker took any `invalid` on trust if the model calculates, since it can't rule out an overflow. A bug planted in the engine's test of a call against its answer got through that way.
 It now trusts only the error that says so. Of 569 bugs planted in the checker's new and changed classes, none escaped.
 
-## Next
-
-- The bars above. The profile is flat, so the way is one pass that lists all the generators over `events` together, columns in the checker in the place of an object for each operation,
-  and the checker's listing beside the engine's search. Keys are searched on one thread, since that is a tenth of the time.
-- The register suite should find its retries once.
-- The importer holds the whole history as objects, and writes JSON. It should stream, and write column logs.
-- The checker has none of the engine's three shortcuts, so it has most of the time where many operations are concurrent: a stale read among 30 clients took 24 s, and among 50 had no answer in 25.
-- A model has no anchors, and so its failure costs all the orders before it.
-- Queues that are not first in, first out; `set-full`; Elle's other models; G-single in a large history.
+The speed work that followed, and what is next, is in [timed-histories](timed-histories.md).

@@ -55,7 +55,8 @@ A transaction that spanned a round trip of heartbeats counted as answered. Three
 | `any(cycle(…) for q in procs)` | no answer in 25 s |
 | **one layer of the graph for each process** | chosen. Two such edges into one process shorten to one, so a cycle is exact |
 
-On 100,000 transactions of 8 clients and a logged database, `strict_clients_are_ordered` goes from 219 to 536 million steps, and its checker from 233 to 661: from 5 s to 22 s, timed once. `iso_database_is_logged` leaves that out, and so does a skew.
+On 100,000 transactions of 8 clients and a logged database, `strict_clients_are_ordered` goes from 219 to 536 million steps, and its checker from 233 to 661: from 5 s to 22 s, timed once. `iso_database_is_logged` leaves that out, and so does a skew. [A guard](timed-histories.md#the-shipped-suites) now spares most runs.
+At first a chain had no edge for a read that had left its map, and so `fixtures/txns-chain-by-forgotten-read` passed.
 
 ## Queues
 
@@ -66,5 +67,4 @@ Finding the later grant ran the checker out of steps on 126,000 events with 3,00
 
 ## Left open
 
-- A chain of transactions has no edge for a read that has left its map. In a serializable run that is mostly a read that the transaction's own write replaces.
 - With timeouts or skipped versions, the chains compare all pairs of a key's versions, so a large run without a skew may need `iso_database_is_logged`.
