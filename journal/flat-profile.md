@@ -19,6 +19,9 @@ The machine had up to twice as much work as cores, so only differences above abo
 
 The runs with bugs had two rounds, and were used in [earlier tuning](bands-and-turns.md). The small ones had six. That entry's figures for the message queue left one of this version's questions out, as it was `invalid` in 3.1's spelling. Here each version has its own spelling.
 
+No change here was made for the edge cache. Its 56 questions that 3.1 can read took 75.6 s there, with four `incomplete`, and 42.5 s now, with none: 1.78 times as fast.
+That is one cold round of each, side by side. Most of the gain is the windows', which were tuned on it.
+
 ## What each change gains
 
 Steps are in millions, engine + checker.
