@@ -152,6 +152,9 @@ The first three columns are upper bounds, and the others sets that were found. S
 
 **The prototype's 31 questions on seed 23,** which nothing was tuned on, once, with four JVMs on four cores and a load of 40 to 50: 27 were confirmed in full, each within 49 s of CPU. The same four as before are open, and both peaks among them have an interval. Active tenants is now 247 to 256.
 
+**Whole runs on seed 23,** by `bench/decided.py`. The stream processor was fully decided in 132 s, once, of which the groups in flight took 62. On seed 1 `must_be_busy` is still open.
+The block store took 52 and 54.5 s, and 57 before these changes, so it gained little and misses the bar of 36.
+
 ## What stays open
 
 - **Cost.** A hard peak takes 10 to 50 s on a busy core. For five of `edge_cache`'s, writing out and restricting are half of that, and encoding and solving a third. No method has over 5%. Each side builds a tree of objects for each window, and only flat arrays would change that by much.
