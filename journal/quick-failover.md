@@ -67,4 +67,4 @@ Reports of small runs now wait 400 ms for company, and not 1 s. What that gains 
 
 - A frozen machine of any kind adds 2.4 to 3.5 s, where the goal is 3. Up to 2.5 s of that are the client's, so a quicker probe, or a second attempt elsewhere after half a second, is the next step.
 - A starved leader of ZooKeeper keeps the lead.
-- From 50 nodes on, a frozen leader still has its 2 s.
+- From 50 nodes on, a frozen leader still has its 2 s. On real machines [its successor was overloaded](bugs/new-leader-is-overloaded.md).

@@ -90,6 +90,31 @@ class LargeClusterTest {
   }
 
   @Test
+  void whereKeepersAreManyNoNodeCallsTheLeaderNorItsSuccessor() {
+    SimulatedCluster.playMany(
+        1,
+        cluster -> {
+          var log = new SimulatedLog(cluster, NODES, Home.DISKS, Set.of());
+          log.keeperCount = 5;
+          log.found();
+          log.awaitWhole();
+          List<String> others = log.nodes.subList(log.keeperCount, NODES);
+          for (int deaths = 0; deaths < 2; deaths++) {
+            cluster.clock().sleep(Duration.ofSeconds(25));
+            String leader = log.arbiter.leader().orElseThrow();
+            assertThat(
+                    others.stream()
+                        .map(node -> log.service(node).route().next().orElseThrow())
+                        .distinct())
+                .hasSize(4 - deaths)
+                .doesNotContain(leader);
+            log.execute(others.getFirst(), new Ledger.Append("after " + deaths, 0));
+            log.kill(leader);
+          }
+        });
+  }
+
+  @Test
   void aNodeTriesEverLessOftenButNotDuringAnElection() {
     SimulatedCluster.playMany(
         3,

@@ -66,6 +66,7 @@ final class SimulatedLog {
   Consumer<String> afterStart = _ -> {};
   Function<SimulatedNode, BackgroundTasks> tasksOf = SimulatedNode::tasks;
   boolean bySeats;
+  int keeperCount = 3;
   private long inits;
   double latePuts;
 
@@ -85,7 +86,7 @@ final class SimulatedLog {
 
   /** Those that run ZooKeeper, unless it is the operator's. */
   List<String> keepers() {
-    return nodes.stream().limit(3).toList();
+    return nodes.stream().limit(keeperCount).toList();
   }
 
   Disk blankDisk() {

@@ -36,7 +36,14 @@ public final class KeeperSelector {
 
   private static final Duration RETURNING = Duration.ofMinutes(2);
 
+  /**
+   * With so many keepers, a large cluster's nodes leave the leader to its own work. Fewer could not
+   * take its share. See journal/bugs/new-leader-is-overloaded.md.
+   */
+  private static final int SPARE_LEADER_FROM = 4;
+
   private final LogContext context;
+  private volatile String leader;
   private final CircuitBreaker breaker;
   private final Map<String, Long> sparedUntilNanos = new HashMap<>();
   private final BooleanSupplier servesItself;
@@ -51,6 +58,10 @@ public final class KeeperSelector {
     breaker = new CircuitBreaker(context.tasks());
     context.peers().onChange(this::spareAtFirst, _ -> {});
     context.peers().onSilence(this::leaveSilent);
+  }
+
+  void noteLeader(LogCall.Leadership known) {
+    leader = known == null ? leader : known.leader();
   }
 
   private synchronized void leaveSilent(String node) {
@@ -187,6 +198,7 @@ public final class KeeperSelector {
     }
     List<Member> keepers =
         context.keepers().nodes().stream().flatMap(node -> peers.find(node).stream()).toList();
+    boolean sparesLeader = peers.isLarge() && keepers.size() >= SPARE_LEADER_FROM;
     return Peers.rank(context.self(), keepers).stream()
         .map(Member::id)
         .sorted(
@@ -196,6 +208,7 @@ public final class KeeperSelector {
                             ? failedAtNanos.get(node) - now
                             : Long.MIN_VALUE)
                 .thenComparing(node -> !peers.isSelf(node))
+                .thenComparing(node -> sparesLeader && node.equals(leader))
                 .thenComparing(sparedUntilNanos::containsKey))
         .toList();
   }

@@ -215,6 +215,7 @@ public final class WatchPoller {
     LogPosition at = answer.changes().at();
     heard.hear(at);
     leadership = answer.leadership();
+    keepers.noteLeader(leadership);
     trouble = null;
     asked.forEach(watcher -> watcher.since = at == null ? 0 : at.position());
     for (int index : answer.changes().changed()) {
