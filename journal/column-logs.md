@@ -137,3 +137,15 @@ against 3.2 to 3.4 s and 26.8 MB as compressed JSON. `LogWriter` could feed the 
 **Tests.** `conformance/` gives the four the same lines, has `cutcheck convert` and `verify` read them back, kills each writer 24 times at random moments, and has each seal and resume the others' logs.
 Three bugs planted in the Go library failed three of those tests: a wrong commit, no open block, and a sealer that cuts off anything.
 Reading the steps again found one flaw that no test had: an event too large for an empty tape left two uncommitted blocks, which a sealer would have refused. It now overwrites the open block.
+
+## Python, again
+
+Each event is encoded twice, for the tape and for its block. Packing the tape's columns with prepared structs, gathering a block's columns by comprehensions, and splitting ids without patterns were timed only together. Microseconds, in three turns of `bench/log_cost.py`:
+
+| | set | map key | receive, set and send |
+| --- | --- | --- | --- |
+| 3.1 | 12.1, 12.4, 14.2 | 13.4, 14.1, 16.0 | 25.0, 21.4, 21.9 |
+| before | 12.7, 12.0, 11.2 | 13.8, 13.5, 15.9 | 24.8, 29.0, 28.7 |
+| now | 9.6, 9.9, 12.2 | 14.5, 13.8, 15.2 | 24.1, 24.9, 23.6 |
+
+With four busy JVMs beside it, the last kind had still taken 1.6 times as long as 3.1's, before the change to ids.

@@ -50,6 +50,6 @@ The late catalog and the probes were not measured; `LateCatalogTest` has the fir
 
 ## Next
 
-- The night on real machines, which alone can say whether the workers still idle.
+- When the catalog is late for all, each upload gives up one or two calls for a position, and so their connections. Whether that slows the recovery from a lost leader was not measured.
 - A slow node's refusal of a copy can come after the majority. The copy is then left to repair, on that same node.
 - The tar is still read five times: for two sends and three read-backs. Sending from the buffers as they arrive would save about 40 ms of a run's 1,700, and would tie an upload to the pace of its slowest replica.
