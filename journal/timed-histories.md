@@ -70,13 +70,13 @@ So bounds clear most models at once, and for the rest all starts of an order are
 
 ## The shipped suites
 
-Seconds for the whole suite, once each.
+Seconds for the whole suite. 3.1 and now are three times in turn on a quiet machine; before is one run on a busy one, on four cores for isolation.
 
 | run | 3.1 | before | now |
 | --- | --- | --- | --- |
-| registers, 200,000 operations of clients alone, with a skew | 2.9 to 3.1 | 6.0 | 3.6 |
-| registers, 400,000 events with servers | 7.0 to 9.1 | 8.3 | 6.3 |
-| isolation, 100,000 transactions and a logged database, on four cores | 5.0 | 27 | 6.5 |
+| registers, 200,000 operations of clients alone, with a skew | 3.0 to 3.1 | 6.0 | 3.1 to 3.2 |
+| registers, 400,000 events with servers | 6.1 to 7.2 | 8.3 | 4.6 to 4.7 |
+| isolation, 100,000 transactions and a logged database | 4.7 to 5.0 | 27 | 6.0 to 6.1, which misses the bar of a tenth |
 
 Both suites have more questions than in 3.1. For registers, a third of each question went to warnings, which tried every message against filters on kinds that the run lacks; each acknowledged write was listed three times; and the premise was
 evaluated though a skew made it moot. A filter that finds nothing in a sound run earns a warning unless it has an aggregate, hence `reg_is_contradicted`.
@@ -90,6 +90,7 @@ Two planted bugs had one fingerprint there. A second cycle in the `cause` told t
 
 - The three bars need a start that is not a cold JVM's.
 - The register suite's three questions on linearizability each list the same generators, for 0.8 s. Sharing that would bring it below 3.1.
+- Each question of the isolation suite finds out for itself whether the run has timeouts or replaced reads. That is probably most of what it has lost against 3.1.
 - The importer, by a parser that does not intern each keyword.
 - A model has no anchors, and so its failure costs all the orders before it.
 - Queues that are not first in, first out; `set-full`; Elle's other models; G-single in a large history.
