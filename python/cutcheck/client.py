@@ -181,7 +181,8 @@ class Client:
         """Writes a tar of the run's logs to this file, which `check` and `upload` take as they do a folder."""
         with tempfile.TemporaryDirectory(dir=Path(tar).parent) as scratch:
             partial = Path(scratch, "run.tar")
-            self._exchange("GET", _url("runs", run, "logs"), b"", None, partial)
+            # Logs that are turned back into JSON have no stated length, so nothing would show that they were cut short.
+            self._exchange("GET", _url("runs", run, "logs", stored="true"), b"", None, partial)
             partial.replace(tar)
 
     def select(self, run: str, generator: str, *, suite: "str | Path | None" = None) -> list:

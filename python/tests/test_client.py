@@ -307,6 +307,21 @@ def test_a_cluster_that_has_lost_this_clients_call_refuses_it(tmp_path):
         subprocess.run(down)
 
 
+def test_a_run_that_submit_has_converted_is_downloaded(nodes, tmp_path):
+    run, tar = tmp_path / "converted", tmp_path / "converted.tar"
+    run.mkdir()
+    (run / "a.jsonl").write_text('{"set":{"x":1}}\n' * 5000 + '{"end":5000}\n')
+    (tmp_path / "any.toml").write_text("[q]\nquery = 'possibly false'\n")
+    subprocess.run([find_program(), "submit", run, "--server", nodes[0]["url"], "--suite", tmp_path / "any.toml"], check=True)
+    client = Client(nodes[0]["url"])
+
+    client.download("converted", tar)
+
+    assert b"a.cut.zst" in tar.read_bytes()
+    client.upload("again", tar)
+    assert client.select("again", "seq(p) for p in procs") == [[5000]]
+
+
 def test_a_whole_night(nodes, tmp_path):
     (tmp_path / "shared.toml").write_text("[derive.leads]\ninit = false\nstep = 'prev(e).leads or e.leader'\n")
     suite = tmp_path / "suite.toml"
