@@ -45,6 +45,7 @@ class ImportJepsenTest {
           0 ok read nil; 0 ok write 1; 0 ok read 0                                   @ --initial=0 @ not linearizable
           0 ok read nil; 0 ok cas [0 1]                                              @ --initial=0 @ not linearizable
           0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok cas [2 [5 6]]              @ --initial=5 @
+          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok write [2 nil]              @ --initial=5 @
           0 ok read 0                                                                @ --workload=cas-register @ not linearizable
           0 invoke write nil; 0 +ok write 3; 1 ok read 3                             @ @
           0 fail write 3; 1 ok read 3                                                @ @ not linearizable

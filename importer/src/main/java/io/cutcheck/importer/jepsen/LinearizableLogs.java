@@ -60,16 +60,17 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
 
   /**
    * The keys that read nil before anything shows another value. Nobody has created such a key, so
-   * it starts as nil, whatever the model's first value is. Where a client writes nil, that explains
-   * it.
+   * it starts as nil, whatever the model's first value is. Where a client writes nil to it, that
+   * explains it.
    */
   private Set<String> absentAtFirst() {
     Map<String, Integer> shownAt = new HashMap<>();
     Set<String> absent = new HashSet<>();
+    Set<String> cleared = new HashSet<>();
     for (ClientCall call : history.calls()) {
       boolean isNil = valueOf(call) == null;
       if (isNil && !call.is("read") && call.outcome() != Type.FAIL) {
-        return Set.of();
+        cleared.add(call.keyText());
       } else if (call.isOk() && !isNil) {
         shownAt.merge(call.keyText(), call.ended(), Math::min);
       } else if (call.isOk()
@@ -77,6 +78,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
         absent.add(call.keyText());
       }
     }
+    absent.removeAll(cleared);
     if (!absent.isEmpty()) {
       history
           .notes()
