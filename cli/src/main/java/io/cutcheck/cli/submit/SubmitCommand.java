@@ -257,7 +257,8 @@ public final class SubmitCommand implements Callable<Integer> {
     if (gateOptions.failOnNew()
         ? !await || batch == null
         : gateOptions.reference().since() != null) {
-      throw new UsageError("cutcheck: --since needs --fail-on-new, which needs --batch and --wait");
+      throw new UsageError(
+          "cutcheck: --fail-on-new needs --batch and --wait, and --since needs --fail-on-new");
     }
     if (batch == null && (declaredRuns != null || gateOptions.namesALine())) {
       throw new UsageError("cutcheck: --runs, --line and --base need --batch");
