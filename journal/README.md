@@ -146,6 +146,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [stated-causes](stated-causes.md) | a question names its cause and what it follows from; what the default keys tell apart on etcd |
 | | [suite-causes](suite-causes.md) | the shipped suites' causes, and which planted bugs they tell apart |
 | | [suite-premises](suite-premises.md) | lock modes, refusals and unknown outcomes in the shipped suites, and what they cost |
+| | [two-blind-systems](two-blind-systems.md) | an edge cache and an exchange, each tried once: fully decided, at two to three times the cost aimed for |
 | | [older-records](older-records.md) | nights and mutes of 3.1 stay under 3.1's tests until they are stated again; both gates on 9,000 pull requests |
 | | [derived-variables](derived-variables.md) | columns that both sides compute; statistics as counts and sums; holds, and how far they were shown to work |
 | | [default-and-timed](default-and-timed.md) | two forms that only the parser knows; a report that is enough for `verify` |

@@ -290,3 +290,53 @@ The leader used 44 to 65% of its core, and the other keepers about 40. It was fr
 
 Older entries name `Classes.java`, `Sums.java`, `Witnesses.java`, `calls.py`, `certify.py`, `each-query.py`, `peaks.py`, `reading.py`, `respell.py`, `scaling.py` and `topologies.py`.
 Each had answered one question, and `guard.py`, `spellings.py`, `CheckerCosts.java` and `farm.py` now cover their ground. They are in `bench/` at `801f7b2c`.
+
+## 3.0 on six nodes
+
+Six warm one-core nodes with TLS took two healthy runs in turn, on new seeds. 2.1 and 3.0 (at `c216825c`) alternated three times on an AMD EPYC machine of 32 cores, where the measurements ran side by side on separate cores.
+Every report equalled the local one, and every verdict was confirmed in full. The gain is that of the medians, and **a miss is bold**.
+
+| | 2.1 | 3.0 | gain | bar |
+| --- | --- | --- | --- | --- |
+| payments, runs an hour a core | 390, 380, 380 | 580, 510, 470 | **1.34** | 1.6 |
+| the nodes' CPU seconds a run | 9.2, 9.2, 9.5 | 6.2, 7.0, 7.6 | 1.31 | |
+| Tollgate, runs an hour a core | 180, 180, 180 | 440, 430, 390 | 2.4 | 1.8 |
+| the nodes' CPU seconds a run | 17.4, 18.0, 18.1 | 8.0, 8.5, 9.5 | 2.1 | |
+| a payments run of 20,000 events in a warm process, CPU ms | 122, 127, 132 | 99, 99, 94 | **1.28** | 2 |
+| a local `check` of payments on one core, most MiB resident | 1,194, 1,190, 1,194 | 1,153 each time | | no more |
+| the same, of Tollgate | 1,456, 1,466, 1,466 | 1,251, 1,249, 1,248 | | no more |
+
+A rate counts only the 18 to 58 runs of one minute, so the CPU seconds are the steadier figure. [The journal](fixed-costs.md#the-whole) has every run, and the reasons for the misses.
+
+```sh
+bench/cluster.py --nodes 6 --secure --seconds 60 --only cpu RUN...
+taskset -c 0 java -cp "$(CUTCHECK_PRINT=jar ./cutcheck)" bench/SmallRuns.java 6 150 RUN...   # with a node's collector and inlining flags; the last round counts
+```
+
+## 3.0 on a system that nobody tuned for
+
+[A simulator of a mobile network](blind-system.md), with 41 questions, was written from the contract alone after the tuning. Both versions fully decided every run. Each figure is one `check` on one core of a busy machine.
+
+| CPU seconds | 2.1 | 3.0 | gain | bar |
+| --- | --- | --- | --- | --- |
+| three healthy runs | 57.4, 59.7, 51.3 | 32.4, 29.4, 27.6 | **1.88** | 2 |
+| a run with bugs | 42.4 | 17.4 | 2.4 | |
+
+Of 267 questions about [five other new systems](lockstep.md), 34 stay `incomplete` or take over 5 s. Most are counts or peaks whose members span unordered processes.
+
+## The night, on 484 machines
+
+**20,000 runs were decided in 573 s, with the catalog's leader destroyed in the middle.** Sixteen clients sent four runs in turn, evenly over 560 s (`night:2.232:560`), and every tenth upload had bugs.
+The nodes had first had 150 s at half that rate. This is `1c3dc560`, run once. The times are from fifteen of the clients. 1,000 machines were not to be had.
+
+| seconds from upload to report | median | slowest 1% |
+| --- | --- | --- |
+| new nodes' first half minute, before the night | 47.8 | 72.4 |
+| the whole night | 10.2 | 22.4 |
+| the two minutes before the fault | 9.7 | 17.9 |
+| the 40 s in which the leader was destroyed | 15.1 | **30.8** |
+| afterwards | 10.0 | 17.3 |
+
+- **The leader's death added 13 s, where [P87](../docs/promises.md#copies-and-faults) promises 10 and the bar is 5.** Nothing was recorded for 5 s, and the new leader's core was full for ten more. One healthy node lost its session.
+- **A one-core leader has little slack.** Its process took half of the core, and with the network its machine was about 80% busy. The machines that checked were 67% busy.
+- All nodes were ready 75 s after the first had started. With the warm-up's runs the batch had 22,688; its summary took 1.9 s, and its first digest **8.1 s**.

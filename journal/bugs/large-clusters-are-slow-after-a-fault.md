@@ -7,7 +7,7 @@ A [comparison of the promises](../promises-compared.md) with the brief, the othe
 ## How it showed
 
 From 100 nodes on, a silent node loses its checks after 18 s and repair starts after 28, where P71 and P76 say 6 and 16. Both had been reworded to allow that.
-On 484 machines [the leader's death added 13 s](../../docs/performance.md#the-night-on-484-machines) to a run's wait, where P87 says 10.
+On 484 machines [the leader's death added 13 s](../earlier-figures.md#the-night-on-484-machines) to a run's wait, where P87 says 10.
 
 ## Cause
 
