@@ -16,6 +16,7 @@ from typing import Any
 
 GATEWAY = "198.51.100.1"
 PATIENCE_SECONDS = 240
+NO_JOBS = Path("/run/cutcheck/no-jobs")
 SMALL_JVM = "-Xmx384m -XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
 
 
@@ -109,8 +110,18 @@ class Pods:
             finally:
                 process.kill()
 
+    @contextlib.contextmanager
+    def taking_no_jobs(self) -> Iterator[None]:
+        """Meanwhile only a worker can check a run."""
+        NO_JOBS.touch()
+        try:
+            yield
+        finally:
+            NO_JOBS.unlink()
+
     def variables(self, name: str) -> dict[str, str]:
         found = {key: os.environ[key] for key in ("PATH", "CUTCHECK_JAVA_HOME")} | {"CUTCHECK_JAVA_OPTS": SMALL_JVM}
+        found["CUTCHECK_NO_JOBS_WHILE"] = str(NO_JOBS)
         for variable in self.container["env"]:
             is_name = "metadata.name" in json.dumps(variable)
             found[variable["name"]] = variable.get("value", name if is_name else "")

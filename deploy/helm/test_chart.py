@@ -1,8 +1,8 @@
 """A real Kubernetes API server validates the chart, and what it accepts is run as processes. scripts/test-chart sets the stage."""
 
-import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -146,7 +146,7 @@ def test_volumes_outlast_a_rollout_with_one_pod_down_and_a_stop_of_all(cluster):
 
 
 def test_a_bucket_outlasts_a_lost_volume(cluster, bucket):
-    pods = cluster(BUCKET + ",replicas=4,keepers=3,workers.replicas=1,workers.cores=16")
+    pods = cluster(BUCKET + ",replicas=4,keepers=3,workers.replicas=1")
     for name in pods.names:
         pods.start(name)
     pods.run_job()
@@ -154,17 +154,13 @@ def test_a_bucket_outlasts_a_lost_volume(cluster, bucket):
     assert_decides(pods, "before", pods.folder / "run")
     assert any(path.is_file() for path in (bucket / "prod").rglob("*"))
 
-    log, numbers = pods.folder / "worker.log", itertools.count()
-
-    def worker_checks_a_run():
-        """The nodes leave jobs to a worker of four times their cores, but may still win one for which it is late."""
-        name = f"other-{next(numbers)}"
-        assert_decides(pods, name, shutil.copytree(pods.folder / "run", pods.folder / name))
-        return "checked other" in log.read_text()
-
-    with pods.worker(log):
+    log = pods.folder / "worker.log"
+    with pods.taking_no_jobs(), pods.worker(log):
         eventually("the worker's first call", lambda: "taking jobs" in log.read_text())
-        eventually("the worker's check", worker_checks_a_run)
+        shutil.copytree(pods.folder / "run", pods.folder / "other")
+        assert_decides(pods, "by-worker", pods.folder / "other")
+        eventually("the worker's check", lambda: "checked other" in log.read_text())
+    assert not re.findall(r".*(?:failed (?:again )?at|can't be (?:run|finished) here).*", log.read_text())
 
     pods.kill(pods.names[0])
     shutil.rmtree(pods.folder / pods.names[0])

@@ -82,7 +82,9 @@ record Api(URI node) {
   }
 
   HttpRequest.Builder request(String path) {
-    return HttpRequest.newBuilder(URI.create(node + path)).timeout(Duration.ofMinutes(3));
+    return HttpRequest.newBuilder(URI.create(node + path))
+        .header("Accept", "*/*")
+        .timeout(Duration.ofMinutes(3));
   }
 
   /** Repeats the call once after a 428, as the manual says. */

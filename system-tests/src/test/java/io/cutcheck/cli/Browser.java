@@ -26,6 +26,8 @@ import org.openqa.selenium.logging.LogType;
 
 /** The machine's own Chromium, which can reach nothing but loopback. */
 final class Browser implements AutoCloseable {
+  private static final int MOST_CLICKS = 10;
+
   private final ChromeDriver driver;
 
   /** Skips the test where there is none. */
@@ -81,7 +83,7 @@ final class Browser implements AutoCloseable {
    */
   void click(String selector) {
     WebElement target = find(selector);
-    do {
+    for (int attempt = 0; attempt < MOST_CLICKS; attempt++) {
       driver.executeScript(
           """
           const [target] = arguments;
@@ -96,7 +98,11 @@ final class Browser implements AutoCloseable {
           """,
           target);
       target.click();
-    } while (Boolean.TRUE.equals(evaluate("(window.aim?.abort(), window.aim?.missed)")));
+      if (!Boolean.TRUE.equals(evaluate("(window.aim?.abort(), window.aim?.missed)"))) {
+        return;
+      }
+    }
+    throw new AssertionError(selector + " has moved away from " + MOST_CLICKS + " clicks");
   }
 
   /** The part of the first match that has this text. */

@@ -12,8 +12,12 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +106,33 @@ class EarlyAnswersTest {
     early("PUT", "/v1/runs/first", tar(VALID)).is(409);
     early("PUT", "/v1/runs/second", tar(slow + "{")).is(202);
     api.put("/v1/runs/second", tar(VALID)).is(201);
+  }
+
+  @Test
+  void ofUploadsThatRaceOneSetOfLogsWinsAndTheOthersGet409() throws Exception {
+    var tars = new ArrayList<byte[]>();
+    var puts = new ArrayList<Callable<Api.Answer>>();
+    for (int i = 0; i < 9; i++) {
+      tars.add(tar("{\"set\":{\"x\":%d}}\n{\"end\":1}\n".formatted(i / 3)));
+      Api node = cluster.api(i % 3);
+      var body = BodyPublishers.ofByteArray(tars.getLast());
+      puts.add(
+          () ->
+              node.send(node.request("/v1/runs/race").header("Prefer", "respond-async").PUT(body)));
+    }
+    List<Integer> statuses;
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      statuses =
+          threads.invokeAll(puts).stream().map(Future::resultNow).map(Api.Answer::status).toList();
+    }
+    int winner = statuses.indexOf(202);
+    assertThat(winner).as("%s", statuses).isNotNegative();
+    for (int i = 0; i < 9; i++) {
+      assertThat(statuses.get(i))
+          .as("%s", statuses)
+          .isIn(i / 3 == winner / 3 ? List.of(200, 202) : List.of(409));
+    }
+    assertThat(api.get("/v1/runs/race/logs").bytes()).isEqualTo(tars.get(winner));
   }
 
   @Test

@@ -251,7 +251,7 @@ class GateBrowserTest {
             "[slow]\nquery = '%s'\nbudget = 100000\n".formatted(ENDLESS));
     team("dear").command("submit", run.tar(), "--suite", suite, "--batch=dear", "--wait");
     assertThat(team("dear").command("digest", "dear").out())
-        .contains("## Dearest questions\n\n- `slow`", "`slow` ran out of budget in 1 run");
+        .contains("## Slowest questions\n\n- `slow`", "`slow` ran out of budget in 1 run");
 
     open("batches/dear");
     browser.awaitText("main", "slow took");

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.gate.history.MuteRates;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -39,19 +40,34 @@ class MonthsOfNightsTest {
     assertThat(tally.misses + tally.faint).isZero();
     assertThat(tally.shortPassed).isZero();
     assertThat(tally.newWays).isEqualTo(tally.expectedNewWays);
+    assertThat(tally.falseAlarms).isLessThanOrEqualTo(tally.gates / 100);
   }
 
   /**
    * What nobody has resolved is closed only once its absence is plain. The shares are no promise,
-   * and only keep that from getting worse.
+   * and only keep that from getting worse. So do the last two columns, on the default seeds.
    */
   @ParameterizedTest
-  @CsvSource({"30, false", "60, false", "300, false", "60, true"})
-  void aTeamThatResolvesNothingMissesOnlyReturns(int runs, boolean isHard) {
+  @CsvSource({
+    "30, false, 11, 1e-5",
+    "60, false, 2, 1e-4",
+    "300, false, 0, 1e-4",
+    "60, true, 13, 1e-6"
+  })
+  void aTeamThatResolvesNothingMissesOnlyReturns(
+      int runs, boolean isHard, int mostMissed, double leastChance) {
     Tally tally = play(runs, isHard, false);
 
     assertThat(tally.misses + tally.faint).isEqualTo(tally.missedReturns);
     assertThat(tally.missedReturns).isLessThan(tally.regressions / (isHard ? 10 : 50));
+    assertThat(tally.shortPassed).isZero();
+    assertThat(tally.newWays).isEqualTo(tally.expectedNewWays);
+    assertThat(tally.falseAlarms).isLessThanOrEqualTo(tally.gates / 100);
+    if (Arrays.equals(seeds(), new long[] {1, 2, 3, 4})) {
+      assertThat(tally.missedReturns).isLessThanOrEqualTo(mostMissed);
+      assertThat(tally.leastChance).isGreaterThan(leastChance);
+      assertThat(tally.returnedWays).isLessThanOrEqualTo(tally.gates / 100);
+    }
   }
 
   @ParameterizedTest

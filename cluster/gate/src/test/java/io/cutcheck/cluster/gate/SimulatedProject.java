@@ -2,6 +2,7 @@ package io.cutcheck.cluster.gate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.batch.BatchFailures;
 import io.cutcheck.cluster.gate.decision.Gate;
 import io.cutcheck.cluster.gate.decision.NightComparison;
@@ -63,6 +64,9 @@ final class SimulatedProject {
     int returnedWays;
     int shortNights;
     int shortPassed;
+
+    /** Of the absences before a miss, the one that chance explains least. */
+    double leastChance = 1;
 
     @Override
     public String toString() {
@@ -213,6 +217,8 @@ final class SimulatedProject {
     if (!alarming(gate).contains(bug)) {
       List<Fingerprint> its =
           gate.answer().prints().stream().filter(print -> Defect.causing(print) == bug).toList();
+      its.forEach(
+          print -> tally.leastChance = Math.min(tally.leastChance, chanceOfAbsence(print, gate)));
       boolean isFaint = gate.tonight().runs().runsOf(its).cardinality() < 3;
       boolean isReturn = bug >= flaky.size() && everHad.containsAll(its);
       tally.missedReturns += isReturn ? 1 : 0;
@@ -239,6 +245,26 @@ final class SimulatedProject {
         tally.returnedWays++;
       }
     }
+  }
+
+  /** That all its failures, since it was last news, would fall before the nights that lack it. */
+  private double chanceOfAbsence(Fingerprint print, Gate gate) {
+    int failed = 0;
+    int before = 0;
+    int all = 0;
+    for (Night night : line.nights) {
+      if (night.whole() && night.batchId() != gate.night().batchId()) {
+        all += night.runs();
+        for (Night.Reported it : night.failures()) {
+          if (it.fingerprint().equals(print.id())) {
+            failed = it.runs() + (it.news() ? 0 : failed);
+            all = it.news() ? night.runs() : all;
+            before = all;
+          }
+        }
+      }
+    }
+    return Math.pow((double) before / all, failed);
   }
 
   private Set<Integer> untold(Gate gate) {

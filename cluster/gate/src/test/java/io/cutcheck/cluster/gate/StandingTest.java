@@ -117,6 +117,38 @@ class StandingTest {
     assertThat(shown("mon")).isEqualTo(BatchState.EXCUSED);
   }
 
+  @Test
+  void aReadersGateDoesNotExcuseTheIssueThatFailedTheBuild() throws Exception {
+    played.add("mon", 10, "hn").gate("mon", MAIN);
+    played.add("trial", 10, "nh").add("tue", 5, "hn").add("tue", 5, "nh");
+    assertThat(played.gate("tue", MAIN)).isOne();
+    var reported = played.digest("tue").issues();
+    assertThat(readersGate("tue", new Baseline(null, null, "trial"))).isOne();
+    assertThat(played.digest("tue").issues()).isEqualTo(reported);
+  }
+
+  @Test
+  void aReadersLineDoesNotSoftenAGateThatHadNone() throws Exception {
+    played.night("mon", 10).gate("mon", MAIN);
+    assertThat(played.night("tue", 10).gate("tue", Baseline.NONE)).isOne();
+    assertThat(played.batches.digests().digest("tue", "s", MAIN, 0).gate().exit()).isOne();
+  }
+
+  @Test
+  void aReadersGateIsShortOfTheLineThatItCouldNotDeclare() throws Exception {
+    played.night("mon", 0).gate("mon", MAIN);
+    played.add("tue", 1, "nn");
+    assertThat(readersGate("tue", MAIN)).isEqualTo(3);
+  }
+
+  private int readersGate(String batch, Baseline baseline) throws Exception {
+    return played
+        .gate(played.now(), batch, new Request(baseline, false, true))
+        .digest()
+        .gate()
+        .exit();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"run", "deletion", "swap", "rejection", "size", "line", "stop", "doubt"})
   void aBatchThatHasChangedMustBeGatedAgain(String change) throws Exception {

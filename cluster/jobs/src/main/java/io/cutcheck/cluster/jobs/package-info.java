@@ -1,6 +1,6 @@
 /**
- * Checks stored runs, with no master. A job is the open questions of one check, and is recorded in
- * the queue of one node, which runs it. If that node dies, the catalog's leader deals its jobs out.
- * Verdicts are pure functions of their inputs, so a job may safely run twice.
+ * Checks stored runs, on nodes and workers alike. A job is the open questions of one check, and is
+ * leased from the catalog's leader. If its machine dies or lags, it is leased again. Verdicts are
+ * pure functions of their inputs, so a job may safely run twice.
  */
 package io.cutcheck.cluster.jobs;

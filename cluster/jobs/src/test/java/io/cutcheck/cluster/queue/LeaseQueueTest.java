@@ -12,6 +12,7 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.jobs.HeldJob;
 import io.cutcheck.cluster.queue.SimulatedFarm.Done;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Isolated
 class LeaseQueueTest {
   private static final int WORKERS = 10;
+  private static final Capacity NODE = new Capacity(Capacity.Kind.NODE, 2, 1, false);
 
   /** Log-normal, with this mean. One job in a hundred takes about three times as long. */
   private static DoubleSupplier costs(SimulatedCluster cluster, double seconds) {
@@ -73,6 +75,49 @@ class LeaseQueueTest {
     }
     assertThat(byAge.stream().map(job -> queue.leaseOf(job.check()).orElseThrow().number).toList())
         .isSorted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "3, true", "4, false", "9, false"})
+  void nodesLeaveAllJobsToWorkersOfTwiceTheirCores(int workers, boolean nodesTakeJobs) {
+    LeaseQueue queue = queueOfTwoNodeCoresAnd(workers);
+
+    assertThat(queue.takers().named("node").orElseThrow().leases.isEmpty())
+        .isNotEqualTo(nodesTakeJobs);
+    assertThat(queue.takers().all())
+        .filteredOn(taker -> !taker.capacity.isNode())
+        .hasSize(workers)
+        .allMatch(worker -> !worker.hasRoomFor(JobOrigin.UPLOAD));
+  }
+
+  @Test
+  void andTakeThemAgainOnceTheWorkersAreSilent() {
+    LeaseQueue queue = queueOfTwoNodeCoresAnd(8);
+    for (int call = 2; call < 10; call++) {
+      queue.hear(new WorkCall("node", 1, call, 0, NODE, List.of(), SearchNeeds.NONE, 0, 0));
+      queue.advance(Duration.ofMillis(500));
+    }
+    queue.assign();
+
+    assertThat(queue.takers().all()).singleElement().matches(node -> !node.leases.isEmpty());
+  }
+
+  /** It has more jobs than all of them have room for, and has given out what it could. */
+  private static LeaseQueue queueOfTwoNodeCoresAnd(int workers) {
+    var queue = new LeaseQueue(0, () -> 1);
+    queue.hear(new WorkCall("node", 1, 1, 0, NODE, List.of(), SearchNeeds.NONE, 0, 0));
+    var capacity = new Capacity(Capacity.Kind.WORKER, 1, 1, false);
+    for (int worker = 0; worker < workers; worker++) {
+      queue.hear(new WorkCall("w" + worker, 1, 1, 0, capacity, List.of(), SearchNeeds.NONE, 0, 0));
+    }
+    queue.advance(Duration.ZERO);
+    for (int block = 1; block <= 100; block++) {
+      var claim = new JobClaim(JobOrigin.UPLOAD, "night", 0, null, 0, block);
+      var id = new CheckId(block, "r" + block, "suite@v1");
+      queue.add(new Ticket(id, claim, Ticket.A_CORE, 1, 1, List.of("node")));
+    }
+    queue.assign();
+    return queue;
   }
 
   @Test
@@ -144,7 +189,9 @@ class LeaseQueueTest {
               "%d times capacity, jobs of %s s: %.3f is used%n", times, seconds, used);
           assertThat(used).isGreaterThan(0.95);
           assertThat(farm.begun).doesNotHaveDuplicates();
-          // Jobs are granted oldest first, and a machine fetches only a few ahead.
+          assertThat(farm.granted.values()).containsAll(farm.begun);
+          assertThat(farm.granted.values().stream().map(CheckId::runId).toList()).isSorted();
+          // A machine fetches only a few ahead.
           List<Long> order = farm.begun.stream().map(CheckId::runId).toList();
           List<Long> byAge = order.stream().sorted().toList();
           assertThat(IntStream.range(0, order.size()))
@@ -156,6 +203,16 @@ class LeaseQueueTest {
   @ValueSource(
       strings = {"none", "killed", "frozen", "slow", "leader", "leader killed", "relay frozen"})
   void aFaultAddsUnderThreeSecondsToAnyJob(String fault) {
+    assertThatNoJobWaits(3, fault);
+  }
+
+  /** Where the keepers can't tell that it is dead. The session takes 2 s of that time. */
+  @Test
+  void aLeaderWhoseSessionMustRunOutAddsLittleMore() {
+    assertThatNoJobWaits(3.7, "leader's session");
+  }
+
+  private static void assertThatNoJobWaits(double seconds, String fault) {
     SimulatedCluster.playMany(
         5,
         cluster -> {
@@ -167,7 +224,8 @@ class LeaseQueueTest {
             case "frozen" -> cluster.node("w0").pause();
             case "slow" -> farm.workers.get("w0").speed = 0.02;
             case "leader" -> farm.replaceLeader();
-            case "leader killed" -> cluster.node("k0").kill();
+            case "leader killed" -> farm.killLeader();
+            case "leader's session" -> cluster.node("k0").kill();
             case "relay frozen" -> cluster.node("k2").pause();
             default -> assertThat(fault).isEqualTo("none");
           }
@@ -180,8 +238,7 @@ class LeaseQueueTest {
                   .max()
                   .orElseThrow();
           System.out.printf("%s: the worst job took %.2f s more than its work%n", fault, worst);
-          // Any job may wait most of a second, and the leader's session takes two more to end.
-          assertThat(worst).isLessThan("leader killed".equals(fault) ? 3.7 : 3);
+          assertThat(worst).isLessThan(seconds);
         });
   }
 

@@ -76,6 +76,7 @@ final class ModelWorker implements JobHolder, SearchSharing {
 
   @Override
   public void accept(JobRecord record, boolean inDoubt) {
+    farm.noteGrant(record.id());
     var job = new Held();
     job.job = record;
     job.sinceNanos = clock.nanoTime();

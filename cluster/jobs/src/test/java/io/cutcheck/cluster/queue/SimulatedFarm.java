@@ -17,13 +17,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /**
  * The real queue on three nodes that check nothing, and {@link ModelWorker}s that call it through
@@ -46,12 +51,16 @@ final class SimulatedFarm {
   /** The same for each time that a machine began it. */
   final List<CheckId> begun = new ArrayList<>();
 
+  /** The jobs by the leader's own number for their first lease. Only one term's are comparable. */
+  final SortedMap<Long, CheckId> granted = new TreeMap<>();
+
   final RowFixtures rows;
   private final SimulatedCluster cluster;
   private final Clock clock;
   private final long startNanos;
   private final Map<String, QueueRelay> relays = new HashMap<>();
   private final Map<CheckId, Open> sent = new HashMap<>();
+  private final Set<CheckId> everGranted = new HashSet<>();
 
   SimulatedFarm(SimulatedCluster cluster, int count) throws IOException, InterruptedException {
     this(cluster, KEEPERS, count);
@@ -130,8 +139,35 @@ final class SimulatedFarm {
     }
   }
 
+  /** Grants reach the machines over different links, so only the leader knows their order. */
+  void noteGrant(CheckId job) {
+    cluster
+        .leadership()
+        .leader()
+        .map(leader -> relays.get(leader.id()))
+        .filter(QueueRelay::leads)
+        .map(relay -> FieldSupport.EXTRACTION.fieldValue("desk.queue", LeaseQueue.class, relay))
+        .flatMap(queue -> queue.leaseOf(job))
+        .filter(_ -> everGranted.add(job))
+        .ifPresent(lease -> granted.put(lease.number, job));
+  }
+
   void replaceLeader() {
     cluster.leadership().elect(cluster.node("k1"));
+  }
+
+  /** The other keepers end its session, as late as {@code SilentLeaderTest} allows them. */
+  void killLeader() throws InterruptedException {
+    cluster.node("k0").kill();
+    cluster
+        .node("k1")
+        .tasks()
+        .once(
+            "deposing the leader",
+            () -> {
+              sleep(0.9);
+              replaceLeader();
+            });
   }
 
   /** One of under a second is small. */

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.ReviseTerms;
 import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.team.TokenRow;
+import io.cutcheck.cluster.common.FormatLevel;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.keeper.SimulatedLog.Home;
@@ -17,10 +18,12 @@ import io.cutcheck.cluster.keeper.head.Arbiter;
 import io.cutcheck.cluster.keeper.rebuild.BackupFile;
 import io.cutcheck.cluster.keeper.rebuild.BackupSummary;
 import io.cutcheck.cluster.keeper.rows.ReplayedRows;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -929,6 +932,31 @@ class RebuildTest {
 
           assertThat(second).isGreaterThan(first + (1L << 30));
           assertThat(restoreAfterLoss(log, backup)).isGreaterThan(second + 10_000);
+        });
+  }
+
+  @Test
+  void noOlderNodeCanLeadACatalogThatIsInDoubt() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          Optional<Path> backup = backup(log);
+          blank(log, log.nodes);
+          log.cluster.start(
+              new Member("old", 0, URI.create("http://old"), "", false, "", "", FormatLevel.FIRST));
+          log.startAll();
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+
+          assertThatThrownBy(() -> log.rebuild("n0", true, backup))
+              .hasMessageContaining("such as on old");
+          assertThat(log.arbiter.head()).isEqualTo(Arbiter.Versioned.ABSENT);
+          log.cluster.node("old").kill();
+          log.cluster.clock().sleep(Duration.ofSeconds(30));
+          log.rebuild("n0", true, backup);
+          assertThat(log.read("n0", new Ledger.GetState()).level())
+              .isEqualTo(FormatLevel.OLDEST_SERVED);
+          assertThat(names(log, "n1")).containsExactly("a", "b");
         });
   }
 

@@ -65,7 +65,7 @@ public record CheckRoutes(
     Report report = await(call, found, wait);
     send(
         call.header(LOGS_HEADER, found.run().facts().tar().hash()),
-        OlderClients.unreadableToFirstRelease(call, report));
+        OlderClients.unreadableToOlderSubmit(call, report));
   }
 
   private void ask(HttpCall call) throws IOException, InterruptedException {

@@ -32,7 +32,6 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Attributes;
 import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
@@ -350,11 +349,6 @@ public final class HttpCall implements PeerEndpoint.Request {
     OutputStream out = Content.Sink.asOutputStream(response);
     writer.write(out);
     out.close();
-  }
-
-  /** What is kept from one request to the next on the same connection. */
-  Attributes ofConnection() {
-    return request.getConnectionMetaData();
   }
 
   void markAsOlderClients() {

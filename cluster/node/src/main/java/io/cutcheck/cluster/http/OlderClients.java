@@ -3,6 +3,7 @@ package io.cutcheck.cluster.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.cutcheck.cluster.common.ApiHeaders;
+import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.query.Json;
 import io.cutcheck.query.Report;
 import java.io.IOException;
@@ -40,12 +41,9 @@ public final class OlderClients implements Routes.Filter {
   private static final List<String> ORDER_OF_PYTHON =
       List.of("cutcheck-sent-at", "content-type", "content-length");
 
+  private static final Pattern FIRST_UPLOAD = Pattern.compile("suite=[^&]+(&batch=[^&]+)?");
+
   private static final Pattern FIRST_POLL = Pattern.compile("wait=(0|30)(&proofs=true)?");
-
-  private static final String OPENING = "cutcheck.opening";
-
-  /** How far a connection has come in the calls with which 1.0's {@code submit} began. */
-  private record Opening(String suite, boolean hasAskedCores) {}
 
   static HttpProblem refusal() {
     return new HttpProblem(
@@ -59,12 +57,10 @@ public final class OlderClients implements Routes.Filter {
   public void handle(Routes.Route route, HttpCall call, Routes.Handler next)
       throws IOException, InterruptedException {
     if (call.requestHeader(ApiHeaders.API).isEmpty()) {
-      boolean followsOpening = endsFirstSubmitsOpening(route, call);
       if (isOlderGate(route, call)) {
         throw refusal();
       }
-      if (route.uploads()
-          && (isOlderJavaUpload(call, followsOpening) || isOlderPythonUpload(call))) {
+      if (route.uploads() && (isOlderJavaUpload(call) || isOlderPythonUpload(call))) {
         call.markAsOlderClients(); // Its route refuses it, since its batch must hear of that.
       }
     }
@@ -72,11 +68,12 @@ public final class OlderClients implements Routes.Filter {
   }
 
   /**
-   * With {@code --parallel} or several servers, 1.0's uploads are those of any Java program. But it
-   * then reads each report, and fails on a statistic that is written with a fraction. That is still
-   * an integer to a schema, and reports may always have had more statistics.
+   * Before 2.1, {@code submit} with no runs passed a batch that has rejections, by the calls of any
+   * Java program. But it reads each report, and fails on a statistic that is written with a
+   * fraction. That is still an integer to a schema, and reports may always have had more
+   * statistics.
    */
-  static Json unreadableToFirstRelease(HttpCall call, Report report) {
+  static Json unreadableToOlderSubmit(HttpCall call, Report report) {
     if (call.requestHeader(ApiHeaders.API).isPresent()
         || !isJava(call)
         || !FIRST_POLL.matcher(call.rawQuery()).matches()) {
@@ -97,25 +94,16 @@ public final class OlderClients implements Routes.Filter {
   }
 
   /**
-   * No single request of 1.0 has a habit. But its {@code submit} stored a suite, asked for the
-   * cluster's cores, and then uploaded for that suite, with nothing between on the connection.
+   * The uploads of 1.0 are known only by their whole tar. One that it was given ready-made lacks
+   * nothing.
    */
-  private static boolean endsFirstSubmitsOpening(Routes.Route route, HttpCall call) {
-    Object before = call.ofConnection().removeAttribute(OPENING);
-    if (!isJava(call)) {
-      return false;
+  static void refuseFirstRelease(HttpCall call, ReceivedUpload tar) throws IOException {
+    if (call.requestHeader(ApiHeaders.API).isEmpty()
+        && isJava(call)
+        && FIRST_UPLOAD.matcher(call.rawQuery()).matches()
+        && tar.peek(FirstReleaseTar::isOne)) {
+      throw refusal();
     }
-    if ("PUT".equals(route.method()) && "/v1/suites/{suite}".equals(route.pattern())) {
-      call.ofConnection().setAttribute(OPENING, new Opening(call.uncheckedName("suite"), false));
-    } else if (before instanceof Opening(String suite, boolean hasAskedCores)) {
-      String query = "suite=" + Pattern.quote(suite) + "(&batch=[^&]*)?";
-      boolean ends = hasAskedCores && route.uploads() && call.rawQuery().matches(query);
-      if (!hasAskedCores && "/v1/cluster".equals(route.pattern())) {
-        call.ofConnection().setAttribute(OPENING, new Opening(suite, true));
-      }
-      return ends;
-    }
-    return false;
   }
 
   /** It had a body that means nothing. */
@@ -126,14 +114,12 @@ public final class OlderClients implements Routes.Filter {
         && isJava(call);
   }
 
-  private static boolean isOlderJavaUpload(HttpCall call, boolean followsOpening)
-      throws IOException {
+  private static boolean isOlderJavaUpload(HttpCall call) throws IOException {
     if (!isJava(call)) {
       return false;
     }
     boolean mayBeOurs =
-        followsOpening
-            || call.requestHeader(ApiHeaders.SENT_AT).isPresent()
+        call.requestHeader(ApiHeaders.SENT_AT).isPresent()
             || ESCAPED_VERSION.matcher(call.rawQuery()).find();
     return ORIGIN.matcher(call.rawQuery()).find()
         || mayBeOurs

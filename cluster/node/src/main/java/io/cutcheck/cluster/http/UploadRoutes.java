@@ -145,6 +145,7 @@ public final class UploadRoutes {
     UploadCall.Stored stored;
     try (UploadBacklog.Place place = backlog.enter(call.length());
         ReceivedUpload received = receive(call)) {
+      OlderClients.refuseFirstRelease(call, received);
       if (upload.early()) {
         place.received();
       } else {

@@ -59,7 +59,7 @@ public record NodeServices(
             new UploadCompressor(store.scratch(), scheduler),
             new LogComparer(catalog, scheduler, jobs.loader(), nodes),
             new UploadRecorder(catalog, store, nodes.own(), tasks),
-            new ValidationWaits(catalog, clock));
+            new ValidationWaits(catalog, jobs.queue(), clock));
     var onDemand = new OnDemandWork(scheduler, jobs.loader(), jobs.options(), clock);
     var proofs = new ProofService(jobs.suites(), jobs.verdicts(), onDemand);
     return new NodeServices(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
@@ -16,7 +17,10 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.RetryPolicy;
+import io.cutcheck.cluster.queue.QueueRelay;
+import io.cutcheck.cluster.queue.QueueView;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +33,9 @@ public final class ValidationWaits {
 
   /** The watch tells of every change of the run, but not of the nodes that it waits for. */
   private static final Duration BETWEEN_READS = Duration.ofSeconds(3);
+
+  /** An upload waits no longer for a machine to take its job. */
+  private static final Duration FOR_ROOM = Duration.ofSeconds(45);
 
   /**
    * A run that was unvalidated. With neither part, it has been deleted.
@@ -98,12 +105,21 @@ public final class ValidationWaits {
     }
   }
 
+  record JobsOf(long runId) implements Query<List<CheckId>> {
+    @Override
+    public List<CheckId> read(Rows rows) {
+      return CheckTable.of(rows, runId).filter(CheckRow::hasJob).map(CheckRow::id).toList();
+    }
+  }
+
   private final Catalog catalog;
+  private final QueueRelay queue;
   private final Clock clock;
   private volatile boolean leaving;
 
-  public ValidationWaits(Catalog catalog, Clock clock) {
+  public ValidationWaits(Catalog catalog, QueueRelay queue, Clock clock) {
     this.catalog = catalog;
+    this.queue = queue;
     this.clock = clock;
   }
 
@@ -123,7 +139,11 @@ public final class ValidationWaits {
   /** The same for the upload that has just made the run, whose job goes first already. */
   State awaitOwn(RunRow run) throws Unavailable, InterruptedException {
     long start = clock.nanoTime();
-    State state = await(run, WaitingClient.patienceLeft(), WaitingClient::hasGone);
+    Duration patience = WaitingClient.patienceLeft();
+    State state = await(run, Collections.min(List.of(patience, FOR_ROOM)), WaitingClient::hasGone);
+    if (state.isOpen() && !clock.hasElapsed(patience, start) && !waitsForRoom(run)) {
+      state = await(run, patience.minus(clock.since(start)), WaitingClient::hasGone);
+    }
     WaitingClient.hasWaited(clock.since(start));
     if (state.isOpen()) {
       throw new Unavailable(
@@ -132,6 +152,13 @@ public final class ValidationWaits {
               + " with \"Prefer: respond-async\"");
     }
     return state;
+  }
+
+  /** Whether it has jobs, of which no machine has taken any. */
+  private boolean waitsForRoom(RunRow run) throws Unavailable {
+    List<CheckId> jobs = catalog.readRecent(new JobsOf(run.id()));
+    return !jobs.isEmpty()
+        && jobs.stream().allMatch(job -> queue.view(job).map(QueueView::holder).isEmpty());
   }
 
   /**

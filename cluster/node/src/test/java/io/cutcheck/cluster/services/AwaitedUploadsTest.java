@@ -3,14 +3,21 @@ package io.cutcheck.cluster.services;
 import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS;
 import static io.cutcheck.cluster.services.SimulatedNight.PAYMENTS_QUESTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.queue.WithheldJobs;
 import io.cutcheck.cluster.services.SimulatedProcessor.Times;
+import io.cutcheck.cluster.services.SimulatedWorker.Machine;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /** An upload that waits for its validation waits for no check. */
@@ -44,6 +51,51 @@ class AwaitedUploadsTest {
             }
             assertThat(night.rows().catalog().inspect(CheckTable::backlog))
                 .isGreaterThan(BACKLOG / 2);
+          }
+        });
+  }
+
+  /** The nodes have no core to offer, so the job is granted to none. */
+  @Test
+  void anUploadForWhichNoMachineHasRoomIsRefusedAfter45Seconds(@TempDir Path folder) {
+    Path full = folder.resolve("full");
+    WithheldJobs.arm(full.toString());
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var night = new SimulatedNight(cluster, 3, PAYMENTS, PAYMENTS_QUESTIONS)) {
+            Files.createFile(full);
+            cluster.clock().sleep(Duration.ofSeconds(5));
+            long start = cluster.clock().nanoTime();
+            assertThatIOException()
+                .isThrownBy(() -> night.answerOf("n0", "run"))
+                .withMessageContaining("too busy");
+            assertThat(cluster.clock().since(start))
+                .isBetween(Duration.ofSeconds(45), Duration.ofSeconds(50));
+
+            Files.delete(full);
+            assertThat(night.answerOf("n0", "run").isUnvalidated()).isFalse();
+          }
+        });
+  }
+
+  @Test
+  void oneThatAMachineIsReadingWaitsLonger() {
+    var slowToRead = new Times(Duration.ofSeconds(55), PAYMENTS.question());
+    SimulatedCluster.playMany(
+        3,
+        cluster -> {
+          try (var night =
+              new SimulatedNight(
+                  cluster,
+                  3,
+                  Machine.USUAL,
+                  slowToRead,
+                  1,
+                  Map.of("n0", 1.0, "n1", 1.0, "n2", 1.0))) {
+            long start = cluster.clock().nanoTime();
+            assertThat(night.answerOf("n0", "run").isUnvalidated()).isFalse();
+            assertThat(cluster.clock().since(start)).isGreaterThan(Duration.ofSeconds(50));
           }
         });
   }

@@ -122,7 +122,15 @@ public final class ZooKeeperSession implements Arbiter.Session {
     if (password.length > 0
         && key.getEphemeralOwner() == owner.getEphemeralOwner()
         && node.equals(new String(name, UTF_8))) {
-      connector.connect(TAKEN_OVER, _ -> {}, key.getEphemeralOwner(), password).close();
+      var heard = new Semaphore(0);
+      ZooKeeper taken =
+          connector.connect(TAKEN_OVER, _ -> heard.release(), key.getEphemeralOwner(), password);
+      try {
+        // A client that is closed before its thread has begun to connect tells no server.
+        clock.await(TAKEN_OVER, heard::tryAcquire);
+      } finally {
+        taken.close();
+      }
     }
   }
 
