@@ -180,6 +180,14 @@ class MachinesTest {
   }
 
   @Test
+  void aKeyOfTheWrongTypeIsToldWhichSampleWouldDo() throws SuiteError {
+    String map = "[derive.v];init = { 0 = 0 };put = '(m.word, 1) for m in sends(e)'";
+    assertThat(check(map, "finally len(proc(\"a\").v)").toBytes())
+        .asString()
+        .contains("for keys that are strings write a sample such as { t0 = 0 }");
+  }
+
+  @Test
   void aTypoInADerivationEarnsAWarning() throws SuiteError {
     Verdict verdict = check(DOWN.replace("crash", "crsh"), "possibly any(p.down for p in procs)");
     assertThat(verdict.status()).isEqualTo(Status.NEVER_HELD);

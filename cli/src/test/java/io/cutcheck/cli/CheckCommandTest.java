@@ -213,6 +213,6 @@ class CheckCommandTest {
     progress.advance();
     progress.hide();
     progress.working("too late");
-    assertThat(err.toString()).contains("[##########----------] 1 of 2 runs").endsWith("\r\033[K");
+    assertThat(err.toString()).contains("[######------] 1 of 2 runs").endsWith("\r\033[K");
   }
 }

@@ -39,13 +39,16 @@ class ImportJepsenTest {
           0 ok read 0; 0 ok cas [0 1]; 0 ok read nil                                 @ --initial=0 @ not linearizable
           0 ok read 0; 0 ok read nil; 0 ok write 1                                   @ --initial=0 @ not linearizable
           0 ok write 0; 0 ok read nil                                                @ --initial=0 @ not linearizable
-          0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ --initial=0 @
-          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1                @ --initial=0 @
-          0 ok read nil; 0 ok write 1; 0 ok read nil                                 @ --initial=0 @ not linearizable
-          0 ok read nil; 0 ok write 1; 0 ok read 0                                   @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ @
+          0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ --initial=5 @ not linearizable
+          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1                @ --initial=5 @ not linearizable
+          0 ok read nil; 0 fail write 1; 1 ok read nil                               @ --initial=0 @ not linearizable
+          0 ok read nil; 1 info write 1; 0 ok read nil                               @ --initial=0 @ not linearizable
+          0 ok cas [nil 1]; 0 ok read 1                                              @ --initial=0 @ not linearizable
+          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok write [1 2]                @ --initial=0 @ not linearizable
           0 ok read nil; 0 ok cas [0 1]                                              @ --initial=0 @ not linearizable
-          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok cas [2 [5 6]]              @ --initial=5 @
-          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok write [2 nil]              @ --initial=5 @
+          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok cas [2 [5 6]]              @ --initial=5 @ not linearizable
+          0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok write [2 nil]              @ --initial=5 @ not linearizable
           0 ok read 0                                                                @ --workload=cas-register @ not linearizable
           0 invoke write nil; 0 +ok write 3; 1 ok read 3                             @ @
           0 fail write 3; 1 ok read 3                                                @ @ not linearizable
@@ -103,6 +106,29 @@ class ImportJepsenTest {
     assertThat(checked.out())
         .contains(failure == null ? "as expected" : failure)
         .doesNotContain("warning");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          0 ok read nil; 0 ok write 1; 0 ok read 1                    @ 0
+          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1 @ 0
+          0 ok read nil; 0 ok write 1; 0 ok read nil                  @ 1
+          0 ok read nil; 0 ok write 1; 0 ok read 0                    @ 1
+          """)
+  void aRegisterThatMayHaveLostItsZeroKeepsADoubtAndNeverPassesStrictly(String history, int exit)
+      throws IOException {
+    Ran imported =
+        importing(Files.writeString(folder.resolve("history.edn"), edn(history)), "--initial=0");
+    assertThat(imported.err()).contains("If it did hold 0, that was lost");
+    Ran checked = check();
+    assertThat(checked.exit()).as(checked.out() + checked.err()).isEqualTo(exit);
+    assertThat(checked.out() + checked.err()).contains("the import has a doubt (first-value)");
+    Path run = folder.resolve("run");
+    assertThat(cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--strict").exit())
+        .isNotZero();
   }
 
   @ParameterizedTest

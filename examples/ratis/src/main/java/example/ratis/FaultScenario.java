@@ -68,6 +68,10 @@ public final class FaultScenario {
     for (String name : SERVERS) {
       start(name);
     }
+    // Ratis counts no vote of a server whose log is empty, so that one could not replace another.
+    do {
+      client.write(1, SERVERS);
+    } while (!SERVERS.stream().map(network::server).allMatch(ObservedServer::hasApplied));
     for (int fault = 0; fault < RANDOM_FAULTS; fault++) {
       String leader = client.write(WRITES, SERVERS);
       String victim = random.nextBoolean() ? leader : SERVERS.get(random.nextInt(SERVERS.size()));

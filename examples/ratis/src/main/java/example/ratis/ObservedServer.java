@@ -33,6 +33,7 @@ final class ObservedServer {
   private final RaftGroup group;
   private RaftStateSampler sampler;
   private boolean up;
+  private boolean hasApplied;
 
   ObservedServer(ProcessLog log, Path disk, RaftGroup group, FaultyNetwork network)
       throws IOException {
@@ -69,6 +70,10 @@ final class ObservedServer {
 
   RaftServer ratis() {
     return server;
+  }
+
+  synchronized boolean hasApplied() {
+    return hasApplied;
   }
 
   synchronized void start() throws IOException {
@@ -109,6 +114,7 @@ final class ObservedServer {
   }
 
   private synchronized void applied(long index, String command) {
+    hasApplied = true;
     if (up) {
       log.event("apply").put("applied", index, command).log();
     }

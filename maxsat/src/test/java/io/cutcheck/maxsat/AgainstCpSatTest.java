@@ -39,19 +39,21 @@ class AgainstCpSatTest {
   void theOptimumIsTheSame() {
     int withCores = 0;
     int infeasible = 0;
-    for (int seed = 0; seed < RUNS; seed++) {
+    int seed = 0;
+    // Cliques alone settle many instances, so more are drawn until enough have needed cores.
+    for (; seed < RUNS || withCores <= RUNS / 2 && seed < 2 * RUNS; seed++) {
       var random = new Random(seed * 7919L);
       Instance instance = window(random);
       long optimum = optimumOf(instance);
       List<Inference> proof = new ArrayList<>();
       Maximiser.Result whole = solve(instance, 0, Long.MAX_VALUE, proof);
       assertThat(whole.bound()).as("seed %d", seed).isEqualTo(optimum);
+      withCores += proof.stream().anyMatch(Inference.Core.class::isInstance) ? 1 : 0;
       // Without cliques the cores must do all the work, and some instances would take minutes.
       Exclusions none = Exclusions.none(instance.objective().literals().length);
       assertThat(Maximiser.solve(instance, none, 0, 1_000_000, proof::add, _ -> {}).bound())
           .as("seed %d, with no exclusions", seed)
           .isGreaterThanOrEqualTo(optimum);
-      withCores += proof.stream().anyMatch(Inference.Core.class::isInstance) ? 1 : 0;
       if (optimum == Maximiser.INFEASIBLE) {
         infeasible++;
         continue;
@@ -66,6 +68,7 @@ class AgainstCpSatTest {
           .as("seed %d, cut short", seed)
           .isGreaterThanOrEqualTo(optimum);
     }
+    System.out.printf("%d of %d instances have needed cores%n", withCores, seed);
     assertThat(withCores).isGreaterThan(RUNS / 2);
     assertThat(infeasible).isLessThan(RUNS / 4);
   }

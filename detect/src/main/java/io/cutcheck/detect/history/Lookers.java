@@ -49,7 +49,22 @@ final class Lookers {
   }
 
   private boolean fits(int operation, long state) {
-    return machine.onlyLooks(operation) && machine.after(state, operation) != Machine.REFUSED;
+    return machine.onlyLooks(operation) && after(state, operation) != Machine.REFUSED;
+  }
+
+  /**
+   * As {@link Machine#after}, from the prefix's state. An operation that can't come next overflows
+   * in no order that the run allows.
+   */
+  long after(long state, int operation) {
+    try {
+      return machine.after(state, operation);
+    } catch (ValueOverflow e) {
+      if (lackedBy(operation, prefix.due()) == NONE) {
+        throw e;
+      }
+      return Machine.REFUSED;
+    }
   }
 
   /** Those that look at one state may do so in any order, so each schedule can have its own. */

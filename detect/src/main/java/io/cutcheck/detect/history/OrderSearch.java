@@ -267,7 +267,7 @@ final class OrderSearch {
     long next =
         guide != null && guide.forbids(operation, state, prefix.due())
             ? Machine.REFUSED
-            : machine.after(state, operation);
+            : lookers.after(state, operation);
     return next == Machine.REFUSED || lookers.lackedBy(operation, prefix.due()) != NONE
         ? Machine.REFUSED
         : next;
@@ -300,7 +300,11 @@ final class OrderSearch {
 
   private boolean wants(int operation, long next) {
     steps++;
-    return !machine.overwrites(operation) && machine.after(next, operation) != Machine.REFUSED;
+    try {
+      return !machine.overwrites(operation) && machine.after(next, operation) != Machine.REFUSED;
+    } catch (ValueOverflow _) {
+      return true; // It may be unable to follow. If it can, the move itself overflows.
+    }
   }
 
   /** Whether the last move has left a state, or hidden one, that can't come again in time. */

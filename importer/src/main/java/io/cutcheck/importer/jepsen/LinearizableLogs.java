@@ -2,13 +2,13 @@ package io.cutcheck.importer.jepsen;
 
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
+import io.cutcheck.trace.StoredDoubts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Logs the workloads that are judged by linearizability. A completion has all of its operation. */
@@ -31,11 +31,10 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
                     it ->
                         EdnValues.isNonZeroInteger(valueOf(it))
                             && EdnValues.isNonZeroInteger(oldOf(it)));
-    Set<String> absent = initial == null ? Set.of() : absentAtFirst();
     Object zero = EdnValues.logged(null, integers);
     run.declare("key", "", "value", zero, "old", zero);
     start(
-        key -> absent.contains(key) ? zero : EdnValues.logged(initial, integers),
+        EdnValues.logged(firstValue(initial), integers),
         initial != null,
         "ok write",
         "write",
@@ -59,11 +58,36 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
   }
 
   /**
-   * The keys that read nil before anything shows another value. Nobody has created such a key, so
-   * it starts as nil, whatever the model's first value is. Where a client writes nil to it, that
-   * explains it.
+   * It is {@code initial}, but for one kind of history. Knossos's tests give a lone register the
+   * model's value 0, though it is nil until a client writes it. A register that has lost its 0 has
+   * the same history, so that run keeps a doubt (journal/bugs/lost-first-value-passes.md).
    */
-  private Set<String> absentAtFirst() {
+  private Object firstValue(Object initial) {
+    if (initial == null || !readsNilFirst()) {
+      return initial;
+    }
+    if (!initial.equals(0L)
+        || history.calls().stream().anyMatch(it -> it.key() != null)
+        || history.calls().stream().noneMatch(it -> it.isOk() && it.is("write"))) {
+      history
+          .notes()
+          .add(
+              "a register reads nil before any other value, so it has lost its first one. If"
+                  + " registers start empty, leave out --initial");
+      return initial;
+    }
+    String doubt =
+        "the register reads nil before any other value, so it is taken to start as nil, and not as"
+            + " --initial 0. If it did hold 0, that was lost. If not, leave out --initial";
+    history.notes().add(doubt);
+    run.declare(StoredDoubts.PREFIX + "first-value", doubt);
+    return null;
+  }
+
+  /**
+   * Whether a key reads nil before anything shows another value, and no client stores nil in it.
+   */
+  private boolean readsNilFirst() {
     Map<String, Integer> shownAt = new HashMap<>();
     Set<String> absent = new HashSet<>();
     Set<String> cleared = new HashSet<>();
@@ -78,15 +102,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
         absent.add(call.keyText());
       }
     }
-    absent.removeAll(cleared);
-    if (!absent.isEmpty()) {
-      history
-          .notes()
-          .add(
-              "keys that read nil before any other value start as nil, and not as --initial: "
-                  + absent.size());
-    }
-    return absent;
+    return !cleared.containsAll(absent);
   }
 
   /** What it finds or stores; for a compare-and-set, the latter. */
@@ -104,8 +120,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
    * Stores each key's first value before the history begins. Even the zero is stored if nothing
    * else surely is, since values may repeat only where some write has an answer.
    */
-  private void start(
-      Function<String, Object> values, boolean isNeeded, String label, String... storing) {
+  private void start(Object value, boolean isNeeded, String label, String... storing) {
     if (isNeeded
         || history.calls().stream()
             .noneMatch(it -> it.isOk() && List.of(storing).contains(it.function()))) {
@@ -115,7 +130,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
           .forEach(
               key -> {
                 run.log("start").add(-2, "invoke", null);
-                run.log("start").add(-2, label, null, "key", key, "value", values.apply(key));
+                run.log("start").add(-2, label, null, "key", key, "value", value);
               });
     }
   }
@@ -126,7 +141,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
       throw new ImportException("the values of kv are strings; write --initial '\"a\"'");
     }
     run.declare("key", "", "value", "");
-    start(_ -> Objects.requireNonNullElse(initial, ""), initial != null, "ok put", "put", "delete");
+    start(Objects.requireNonNullElse(initial, ""), initial != null, "ok put", "put", "delete");
     run.logCalls(
         (call, log) -> {
           Object value =

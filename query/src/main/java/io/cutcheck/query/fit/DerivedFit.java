@@ -68,7 +68,7 @@ public final class DerivedFit {
     ValueType key = checker.check(row.getFirst(), scope);
     if (key != ValueType.INTEGER && key != type.key()) {
       throw new QueryError(
-          "by its sample in init, a key of this map is %s, but this is %s"
+          "by its sample in init, a key of this map is %s, but this is %s; for keys that are strings write a sample such as { t0 = 0 }"
               .formatted(TypeChecker.describe(type.key()), TypeChecker.describe(key)),
           row.getFirst().span());
     }

@@ -95,14 +95,11 @@ record Explanations(
     }
     for (Int2IntMap.Entry kind : open.spare.int2IntEntrySet()) {
       int operation = kind.getIntKey();
-      IntList early = readyFor(operation, from.early, open);
+      int first = from.spent.indexOf(operation);
+      int uses = first < 0 ? 0 : from.spent.lastIndexOf(operation) - first + 1;
+      IntList early = uses < kind.getIntValue() ? readyFor(operation, from.early, open) : null;
       Object state = early == null ? null : semantics.apply(operations.get(operation), from.state);
-      if (state != null
-          && !state.equals(from.state)
-          && from.spent.lastIndexOf(operation)
-                  - from.spent.indexOf(operation)
-                  + (from.spent.contains(operation) ? 1 : 0)
-              < kind.getIntValue()) {
+      if (state != null && !state.equals(from.state)) {
         into.add(
             new Explanation(state, early, repeating ? from.spent : with(from.spent, operation)));
       }

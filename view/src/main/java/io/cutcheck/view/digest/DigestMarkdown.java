@@ -115,7 +115,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
                     "- %s ran out of budget in %s%s\n"
                         .formatted(code(it.question()), runs(it.incomplete()), costs.wayOut(it)))
             .collect(joining());
-    return (dearest.isEmpty() ? "" : "\n## Dearest questions\n\n" + dearest)
+    return (dearest.isEmpty() ? "" : "\n## Slowest questions\n\n" + dearest)
         + (undecided.isEmpty() ? "" : "\n## Undecided questions\n\n" + undecided);
   }
 
@@ -282,7 +282,7 @@ record DigestMarkdown(BatchDigest digest, String site, String owner) {
             peak.inWords(),
             peak.worst().isEmpty()
                 ? ""
-                : "; " + peak.of() + " in " + code(peak.worst().getFirst().run()));
+                : "; " + peak.worstInWords() + " in " + code(peak.worst().getFirst().run()));
   }
 
   private static String statuses(BatchDigest.Row row) {

@@ -56,6 +56,10 @@ public record PeakSpread(
     return sorted[(int) Math.ceilDiv((long) percent * sorted.length, 100) - 1];
   }
 
+  String worstInWords() {
+    return (Modality.LOWEST.word().equals(of) ? Modality.LOWEST : Modality.HIGHEST).word();
+  }
+
   String inWords() {
     return String.format(Locale.ROOT, "from %,d to %,d, median %,d", min, max, median);
   }

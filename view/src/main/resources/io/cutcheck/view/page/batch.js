@@ -62,7 +62,7 @@ function counts(digest) {
 }
 
 const costLists = ({ millis, dearest, undecided }) => [
-  dearest.length > 0 && [html('h2', 'Dearest questions'), html('ul.costs', dearest.map((one) =>
+  dearest.length > 0 && [html('h2', 'Slowest questions'), html('ul.costs', dearest.map((one) =>
     html('li', html('code', one.question), ` took ${(one.millis / 1000).toFixed(2)} s, ${Math.round((100 * one.millis) / millis)}% of all`)))],
   undecided.length > 0 && [html('h2', 'Undecided questions'), html('ul.costs', undecided.map((one) =>
     html('li', html('code', one.question), ` ran out of budget in ${plural(one.incomplete, 'run')}`,

@@ -12,7 +12,7 @@ function box({ min, p10, median, p90, max }) {
 /** `target` gives a run's link. */
 export const peakSpread = (peak, target) => html('div.spread',
   html('span', number(peak.min), box(peak), number(peak.max), html('span.quiet', ` median ${number(peak.median)}`)),
-  html('span.chips', html('span.quiet', `${peak.of} in`), peak.worst.map(({ run, value }) =>
+  html('span.chips', html('span.quiet', peak.of === 'lowest' ? 'lowest in' : 'highest in'), peak.worst.map(({ run, value }) =>
     html('a.chip', { href: target(run) }, run, html('span.quiet', ` ${number(value)}`)))));
 
 export function coverage({ counts, unreached }) {

@@ -8,6 +8,7 @@ import io.cutcheck.query.SuiteError;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DigestAccumulatorTest {
@@ -159,6 +160,15 @@ class DigestAccumulatorTest {
     accumulator.addCosts(List.of(750L, 0L));
     assertThat(accumulator.digest("b", "s").markdown(""))
         .contains("`first` ran out of budget in 2 runs, and took 1.25 s in all. Give it a");
+  }
+
+  @Test
+  void theWorstRunOfAFinallyIsCalledItsHighest() throws Exception {
+    var values = new DigestAccumulator(Suite.parse("[q]\nquery = 'finally 1'"), 10);
+    var measured = new VerdictSummary(Status.MEASURED, false, false, "", List.of());
+    values.add(RunTraits.named("r"), List.of(measured), null);
+    values.addPeaks("r", Map.of(0, 7L));
+    assertThat(values.digest("b", "s").markdown("")).contains("median 7; highest in `r`");
   }
 
   @Test
