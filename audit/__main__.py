@@ -46,8 +46,6 @@ def _api(folder, transport, log):
 
 def run(options):
     """Everything, on test hosts that it makes on this machine. Needs root."""
-    if options.ceph and options.workers:
-        sys.exit("With --ceph there are no workers.")
     if options.ceph and options.deck not in ceph.DECKS:
         sys.exit("With --ceph, the decks are: " + ", ".join(ceph.DECKS))
     lab.enter_namespaces()
@@ -216,7 +214,7 @@ OPTIONS = {
     "--without": dict(nargs="+", choices=rolling_upgrade.MISHAPS, metavar="STEP", default=[], help="of these: " + " ".join(rolling_upgrade.MISHAPS)),
     "--rounds": dict(type=int, default=1, help="times through the faults"),
     "--deck": dict(choices=decks.DECKS, default="first", help="which list of faults, from decks.py (default: first)"),
-    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both and archive"),
+    "--ceph": dict(action="store_true", help="keep the runs in Ceph, and add its faults to the decks: any but both, archive and workers"),
     "--teams": dict(action="store_true", help="more clients, which gate nights, make and revoke tokens, and receive a webhook"),
     "--recovery": dict(action="store_true", help="afterwards, the recovery deck; with --short, some of it instead of the five faults"),
     "--no-attacks": dict(action="store_true", help="leave out the attacks and the endless work, which are the same for every deck"),

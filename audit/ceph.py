@@ -7,15 +7,18 @@ import time
 import urllib.parse
 import urllib.request
 import uuid
+from collections.abc import Sequence
 
 import decks
 import faults
 import stored
 from lab import Lab
-from machine import NETWORK
+from machine import NETWORK, Machine
 from second_cluster import SecondClusterFaults
+from storage_faults import SHARES_LEFT_FREE
 
 ENDPOINT, BUCKET, KEY, SECRET = f"http://{NETWORK}.254:7480", "runs", "audit", "audit-secret"
+STORE = ["--store", f"s3://{BUCKET}", "--store-endpoint", ENDPOINT]
 SIGNED = f"--aws-sigv4 aws:amz:us-east-1:s3 -u {KEY}:{SECRET} -H x-amz-content-sha256:UNSIGNED-PAYLOAD"
 OSDS = ["osd.0", "osd.1", "osd.2"]
 KINDS = "kill_osd pause_osd kill_gateway pause_gateway kill_ceph most_nodes_destroyed".split() * 2
@@ -109,13 +112,18 @@ class CephLab(Lab):
         super().__init__(*arguments)
         self._unpacked = {}  # key -> the digests of the tars in that object
         self.ceph = Ceph(self.folder / "ceph")
-        self.flags += ["--store", f"s3://{BUCKET}", "--store-endpoint", ENDPOINT]
+        self.flags += STORE
         self.environment |= {"AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET, "AWS_SESSION_TOKEN": ""}
 
     def __exit__(self, *failure):
         super().__exit__(*failure)
         for name in list(self.ceph.daemons):
             self.ceph.kill(name)
+
+    def add_workers(self, count: int, flags: Sequence[str] = ()) -> None:
+        """Half of them read the logs straight from the bucket, and the others through the nodes."""
+        super().add_workers(count - count // 2, [*flags, *STORE])
+        super().add_workers(count // 2, flags)
 
     def copies(self, uploads, machines=None, in_use=False):
         objects = self.ceph.objects() or set()
@@ -181,6 +189,14 @@ class CephFaults(decks.AllFaults, SecondClusterFaults):
 
     def kill_ceph(self, _):
         self._outage_of(["mon.a", *OSDS, "client.rgw"])
+
+    def all_disks_full(self, machine: Machine) -> None:
+        """While a node can still receive a run, the bucket takes it, and must then have it. With less room it must refuse."""
+        passing_on, refusing = SHARES_LEFT_FREE
+        self._fill_disks(passing_on)
+        self._upload_to_each()
+        self.restore("after full nodes had passed runs on")
+        super().all_disks_full(machine, (refusing, refusing - 0.005))
 
     def most_nodes_destroyed(self, _):
         """All lose their disks at once, but for the ZooKeeper servers. On replicated disks that could lose runs."""

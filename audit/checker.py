@@ -561,7 +561,7 @@ def copies_are_in_different_zones(history):
 @promise(74, tried_by="overload")
 def overload_is_refused(history):
     for trial in history.calls("overload"):
-        if trial["taken"] - trial.get("moved", 0) > trial["limit"]:
+        if trial["taken"] > trial["limit"]:
             yield f"more {trial['what']} were taken than the limit", trial
         if trial["taken"] < 0.9 * trial["limit"]:
             yield f"{trial['what']} were refused well before the limit", trial

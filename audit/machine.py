@@ -159,17 +159,21 @@ class Machine:
 
     def files_in_use(self):
         """Not those in scratch, which a start removes, or set aside, which no read finds."""
-        return [path for path in self.files() if {self.data / "tmp", self.data / "store/set-aside"}.isdisjoint(path.parents)]
+        return [file.path for file in self.listing(in_use=True)]
 
     def contents(self, in_use):
-        return self.digests_in(self.files_in_use() if in_use else self.files())
+        return {digest for file in self.listing(in_use) for digest in self.digests_of(file) or ()}
 
     def digests_in(self, files):
         """Those of every tar in these files. A file's name is the node's affair."""
         return {digest for file in self._versions(files) for digest in self.digests_of(file) or ()}
 
     def listing(self, in_use):
-        return self._versions(self.files_in_use() if in_use else self.files())
+        """By `find`, since here each system call would wait for the clients' threads. What goes meanwhile is left out."""
+        unused = (f"{self.data}/tmp/", f"{self.data}/store/set-aside/") if in_use else ()
+        found = subprocess.run(["find", self.data, "!", "-type", "d", "-printf", r"%i %T@ %s\t%p\n"], capture_output=True, text=True).stdout
+        files = (line.split("\t", 1) for line in found.splitlines())
+        return {File(Path(path), version) for version, path in files if not path.startswith(unused)}
 
     @staticmethod
     def _versions(paths):

@@ -1,7 +1,6 @@
 """Goes past a node's limits, as the table in docs/promises.md gives them, and notes how many calls it took on."""
 import contextlib
 import json
-import re
 import resource
 import socket
 import time
@@ -10,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from machine import HTTP_PORT
 from record import now
 
-OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES, BEYOND = 1024, 2048, 256, 100
+OPEN_UPLOADS, WAITING_CALLS, AD_HOC_QUERIES_A_NODE, BEYOND = 1024, 2048, 256, 100
 PATIENCE_SECONDS = 120
 
 # No square leaves 3 when divided by 4, but only a search of every cut shows it.
@@ -30,7 +29,7 @@ def exceed_limits(lab, corpus, machine, run):
         waits = [(f"GET {location}?wait=300 HTTP/1.1", "")] * (WAITING_CALLS + BEYOND)
         heard = _hold_open(lab, machine, waits)
         note("waiting calls", WAITING_CALLS, heard.count(None), [answer for answer in heard if answer is not None])
-        _exceed_queries(lab, run, ask, note)
+        _exceed_queries(lab, ask, note)
 
 
 def exceed_queries_alone(lab, corpus, machine, run, others):
@@ -43,15 +42,15 @@ def exceed_queries_alone(lab, corpus, machine, run, others):
                 break
             time.sleep(0.5)
     with _stored(lab, corpus, machine, run) as ask:
-        _exceed_queries(lab, run, ask, _noting(lab, machine))
+        _exceed_queries(lab, ask, _noting(lab, machine))
 
 
 def _noting(lab, machine):
     process = machine.process
 
-    def note(what, limit, taken, refusals, moved=0):
+    def note(what, limit, taken, refusals):
         odd = [heard[:200] for heard in refusals if not heard.startswith("HTTP/1.1 503") or "retry-after" not in heard.lower()]
-        facts = dict(what=what, limit=limit, taken=taken, moved=moved, refused=len(refusals), odd=odd[:5], survived=process.poll() is None)
+        facts = dict(what=what, limit=limit, taken=taken, refused=len(refusals), odd=odd[:5], survived=process.poll() is None)
         lab.record.write(op="overload", end=now(), machine=machine.name, **facts)
 
     return note
@@ -73,27 +72,13 @@ def _stored(lab, corpus, machine, run):
         retry(lambda: lab.transport.send(machine.url, "DELETE", f"/v1/runs/{run}"))
 
 
-def _exceed_queries(lab, run, ask, note):
+def _exceed_queries(lab, ask, note):
+    """All nodes share one queue, so one node takes the queries that all have room for."""
+    limit = AD_HOC_QUERIES_A_NODE * len(lab.machines)
     with ThreadPoolExecutor(8) as pool:
-        answers = list(pool.map(ask, range(AD_HOC_QUERIES + BEYOND)))
-    for _ in range(BEYOND):  # The node is full once a query is refused while none moves.
-        moved = _moved(lab, run)
-        answers.append(ask(len(answers)))
-        if answers[-1][0] != 200 and _moved(lab, run) == moved:
-            break
+        answers = list(pool.map(ask, range(limit + BEYOND)))
     refusals = [f"HTTP/1.1 {status} {dict(headers)} {body}" for status, headers, body in answers if status != 200]
-    note("ad-hoc queries", AD_HOC_QUERIES, len(answers) - len(refusals), refusals, moved)
-
-
-def _moved(lab, run):
-    """The limit is for one node, which has room for one more whenever another takes one of its queries. Only their logs tell of that."""
-    return count_moved("".join(node.log.read_text(errors="replace") for node in lab.machines), run)
-
-
-def count_moved(logs, run):
-    """All of the run's queries start on one node. One that moves twice has left that node once."""
-    thefts = re.findall(r"took .* waiting jobs? (?:from|of) \S+: \[(.*)]$", logs, re.MULTILINE)
-    return len({job for theft in thefts for job in theft.split(", ") if job.startswith(f"{run},+")})
+    note("ad-hoc queries", limit, len(answers) - len(refusals), refusals)
 
 
 def retry(call):

@@ -2,7 +2,7 @@
 import signal
 
 from clients import is_settled
-from faults import Faults
+from faults import Faults, stop_at_once
 from peaks import UNLUCKY
 from record import now
 
@@ -23,14 +23,20 @@ class RestartFaults(Faults):
                 machine.start()
                 self.lab.await_ready([machine], "/readyz?warm=true")
 
+    def _restart_all_that_check(self) -> None:
+        stop_at_once(self.lab.workers)
+        self.kill_all(None)
+        for worker in self.lab.workers:
+            worker.start()
+
     def failing_question(self, machine):
-        """Every node fails on one question, and is then mended. Each way of asking again must retry it."""
+        """Every node and worker fails on one question, and is then mended. Each way of asking again must retry it."""
         sample = self.clients.corpus.pick(self.rng, "unlucky")
         suite = next(iter(self.clients.corpus.samples[sample]["suites"]))
         runs, api = {f"{UNLUCKY}-{self.count}-{how}": how for how in ASKINGS}, self.operator
         with self._recording("failing_question", runs=list(runs)):
             self.lab.environment["CUTCHECK_FAIL_QUESTION"] = f"{UNLUCKY}:1000000"
-            self.kill_all(None)
+            self._restart_all_that_check()
             self.lab.await_ready()
             for run in runs:
                 self._persist(lambda url: api.upload(url, run, sample, suite, batch=run))
@@ -41,7 +47,7 @@ class RestartFaults(Faults):
                 self._persist(lambda url: api.cancel(url, f"/v1/runs/{run}/checks/{suite}", run, suite))
                 self._persist(lambda url: api.summary(url, run, suite))
             del self.lab.environment["CUTCHECK_FAIL_QUESTION"]
-            self.kill_all(None)
+            self._restart_all_that_check()
         self.lab.await_ready()
         for run, how in runs.items():
             self._persist(lambda url: api.report(url, run, suite))

@@ -114,9 +114,9 @@ class StorageFaults(Faults):
         checks = self._persist(lambda url: self.operator.describe(url, run), machines=asked)["reply"]["checks"]
         return [check["owner"] for check in checks if check.get("owner")]
 
-    def all_disks_full(self, _):
+    def all_disks_full(self, _, shares=SHARES_LEFT_FREE):
         """No node can pass an upload on, so each must refuse it and say why."""
-        for share in SHARES_LEFT_FREE:
+        for share in shares:
             self._fill_disks(share)
             self._wait(2, 3)
             for machine in self.lab.machines:

@@ -4,7 +4,6 @@ import unittest
 
 import checker
 import figures
-import overload
 import peaks
 import witness
 from history import History
@@ -352,7 +351,7 @@ BREACHES = {
     "healthy_replicas_keep_their_runs": [("replicas", dict(moved={"r": []})), ("replicas", dict(compared=0)), ("replicas", dict(runs=0, compared=0))],
     "a_node_whose_disk_hangs_gives_up_its_jobs": [("hung disk", change) for change in (dict(member=True), dict(jobs=["r"]), dict(successors=[]))],
     "copies_are_in_different_zones": [("zones", dict(crowded={"r": []}))],
-    "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=4, moved=1), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
+    "overload_is_refused": [("overload", change) for change in (dict(taken=3), dict(taken=0), dict(odd=["500"]), dict(survived=False))],
     "replies_follow_the_contract": [
         ("busy", dict(status=500)),
         ("put off", dict(status=-1)),
@@ -432,16 +431,6 @@ class CheckerTest(unittest.TestCase):
 
     def test_an_upload_may_be_on_record_without_its_run(self):
         self.assertEqual(broken_by("attack", dict(op="team_upload", status=201)), set())
-
-    def test_a_job_that_has_moved_leaves_room_for_another(self):
-        self.assertEqual(broken_by("overload", dict(taken=3, moved=1)), set())
-
-    def test_only_the_runs_own_queries_count_as_moved_and_each_once(self):
-        logs = """INFO took 4 waiting jobs from m0: [r,+a, r,suite, other,+b, r2,+c]
-            INFO took the one waiting job of m1: [r,+a]
-            INFO took the one waiting job of m0: [r,+d]
-            INFO checked r,+e in 5 ms"""
-        self.assertEqual(overload.count_moved(logs, "r"), 2)
 
     def test_a_read_that_began_earlier_may_be_behind(self):
         self.assertEqual(broken_by("again", dict(saying(status="running"), start=0)), set())

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """How many runs are fully decided and confirmed, and at what cost: each by a cold `check` on a core of its own.
 
-  bench/decided.py RUN... [--suite FILE] [--tool CUTCHECK]
+  bench/decided.py RUN... [--suite FILE] [--tool CUTCHECK] [--reports FOLDER]
 
 Without --suite, each run is asked its own RUN/suite.toml. It exits 1 if a verdict contradicts RUN/expected.json.
 """
@@ -51,6 +51,7 @@ def main() -> None:
     parser.add_argument("runs", nargs="+", type=Path)
     parser.add_argument("--suite", type=Path)
     parser.add_argument("--tool", type=Path, default=Path(__file__).resolve().parent.parent / "cutcheck")
+    parser.add_argument("--reports", type=Path, help="where to keep each run's verdicts, for submitted.py")
     options = parser.parse_args()
     cores: queue.Queue[int] = queue.Queue()
     for core in sorted(os.sched_getaffinity(0)):
@@ -58,6 +59,8 @@ def main() -> None:
     with ThreadPoolExecutor(cores.qsize()) as pool:
         checked = list(pool.map(lambda run: check(options.tool, run, options.suite or run / "suite.toml", cores), options.runs))
 
+    for one in checked if options.reports else ():
+        (options.reports / f"{one.run.name}.json").write_text(json.dumps({"verdicts": one.verdicts}))
     costs: dict[str, float] = collections.defaultdict(float)
     for one in checked:
         for verdict in one.verdicts:

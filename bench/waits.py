@@ -39,7 +39,7 @@ class Traffic:
         self.cluster, self.suite = cluster, runs[0] / "suite.toml"
         self.tars = [cluster.folder / f"{run.name}.tar" for run in runs]
         for run, tar in zip(runs, self.tars):
-            subprocess.run(["tar", "-cf", tar, "-C", run, *(log.name for log in run.glob("*.jsonl*"))], check=True)
+            subprocess.run(["tar", "-cf", tar, "-C", run, *(log.name for log in [*run.glob("*.jsonl*"), *run.glob("*.cut*")])], check=True)
         check = [cluster.launcher, "check", *self.tars, "--suite", self.suite, "--json"]
         for tar, report in zip(self.tars, subprocess.run(check, stdout=subprocess.PIPE, check=False).stdout.splitlines()):
             Path(f"{tar}.json").write_bytes(report)
@@ -47,7 +47,7 @@ class Traffic:
     def start(self, mode: str) -> subprocess.Popen[bytes]:
         jdk, jar = (subprocess.check_output(self.cluster.launcher, env=os.environ | {"CUTCHECK_PRINT": it}, text=True).strip() for it in ("jdk", "jar"))
         urls = ",".join(node["url"] for node in self.cluster.nodes)
-        command = [f"{jdk}/bin/java", "-Xmx1g", "-cp", jar, BENCH / "Steady.java", urls, self.cluster.folder / "credentials", self.suite, mode]
+        command = [f"{jdk}/bin/java", "-Xmx3g", "-cp", jar, BENCH / "Steady.java", urls, self.cluster.folder / "credentials", self.suite, mode]
         with self.tars[0].with_suffix(".log").open("wb") as log:
             return subprocess.Popen([*command, *self.tars], stdout=log)
 
