@@ -75,7 +75,8 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [shapes of runs](shapes-of-runs.md) | cliffs that come from fine timestamps and few processes |
 | | [lockstep](lockstep.md) | questions about quiet moments, lookups by value, and what five more systems showed |
 | | [repayment](repayment.md) | one sweep of exact clocks bounds a sum for each key |
-| | [earlier figures](earlier-figures.md) | what 1.0, 2.0 and 2.1 measured, on one machine and on up to 1,000 |
+| | [earlier figures](earlier-figures.md) | what earlier versions measured, on one machine and on up to 1,000 |
+| | [figures-of-4](figures-of-4.md) | every run behind 4.0's figures on one machine, and a third blind system |
 | | [real-systems](real-systems.md) | what Apache Ratis and our own cluster showed, and what could not be asked |
 | the cluster | [one-history](one-history.md) | a catalog that is replayed and never merged: the decision, the rows and the commands |
 | | [calls-on-the-log](calls-on-the-log.md) | a call is one command or one query; dating calls back; lost logs |
@@ -107,8 +108,10 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [http-router](http-router.md) | paths are matched by Jetty |
 | | [faults](faults.md) | the audit from outside, and each bug that it found |
 | | [promise-checks](promise-checks.md) | every run of the races, and each promise as kept, broken or untried |
+| | [audit-of-4](audit-of-4.md) | every run of the audit on 4.0, and the faults and rules that had to change |
 | | [leads](leads.md) | what has been noticed, and not yet shown or ruled out |
 | | [release-checks](release-checks.md) | the decks on a bucket, a rolling upgrade that raises the format level, and tests that had become looser |
+| | [reproductions-on-4](reproductions-on-4.md) | every earlier bug's script, a night on five nodes and the fuzzers, on 4.0 |
 | | [strict-tests](strict-tests.md) | a second reading of the tests that were changed for 3.1 |
 | | [one-judge](one-judge.md) | three lists of promises became one, and every form of the audit got the same judge |
 | | [exceptions](exceptions.md) | each documented exception to a promise: fixed, harmless or an open bug |
@@ -129,6 +132,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | showing | [page](page.md) | a diagram that stays readable at two million events |
 | | [scale](scale.md) | the climb from 12 machines to 1,000 |
 | | [thousand-nodes](thousand-nodes.md) | what grew with the number of nodes on the new catalog, and the nights on 1,000 light nodes and on up to 484 machines |
+| | [real-machines](real-machines.md) | 4.0 on twelve machines, on eight nodes with 100 workers, and on 257 as leaders are destroyed |
 | | [where-the-time-goes](where-the-time-goes.md) | the whole night on 500 machines, against the hardware's limit: phases, tails, and what the machines did |
 | showing | [page](page.md) | a picture that survives two million events |
 | | [finding the cause](finding-the-cause.md) | which events to draw, comparing nights, and libraries without a build step |
@@ -147,8 +151,10 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [suite-causes](suite-causes.md) | the shipped suites' causes, and which planted bugs they tell apart |
 | | [suite-premises](suite-premises.md) | lock modes, refusals and unknown outcomes in the shipped suites, and what they cost |
 | | [two-blind-systems](two-blind-systems.md) | an edge cache and an exchange, each tried once: fully decided, at two to three times the cost aimed for |
+| | [hot-paths](hot-paths.md) | the last profile is flat: small changes save one system 6%, and close no gap |
 | | [older-records](older-records.md) | nights and mutes of 3.1 stay under 3.1's tests until they are stated again; both gates on 9,000 pull requests |
 | | [derived-variables](derived-variables.md) | columns that both sides compute; statistics as counts and sums; holds, and how far they were shown to work |
+| | [trying-the-manual](trying-the-manual.md) | the new forms on etcd from the manual alone; a hold must pause its process; three recipes miss their second |
 | | [default-and-timed](default-and-timed.md) | two forms that only the parser knows; a report that is enough for `verify` |
 | | [tipping-event](tipping-event.md) | shrink the witness, and lead with the event that it needs last |
 | | [failure-keys](failure-keys.md) | grouping by the rarest event on the way, which the tipping event replaced |

@@ -1,4 +1,4 @@
-# The figures of 1.0, 2.0 and 2.1
+# The figures of earlier versions
 
 Each section is as it was written for its version. [Performance](../docs/performance.md) has the present figures, and describes the workloads.
 
@@ -340,3 +340,134 @@ The nodes had first had 150 s at half that rate. This is `1c3dc560`, run once. T
 - **The leader's death added 13 s, where [P87](../docs/promises.md#copies-and-faults) promises 10 and the bar is 5.** Nothing was recorded for 5 s, and the new leader's core was full for ten more. One healthy node lost its session.
 - **A one-core leader has little slack.** Its process took half of the core, and with the network its machine was about 80% busy. The machines that checked were 67% busy.
 - All nodes were ready 75 s after the first had started. With the warm-up's runs the batch had 22,688; its summary took 1.9 s, and its first digest **8.1 s**.
+
+## 3.0, 3.1 and early builds of 4.0, on one machine
+
+The manual had these until [4.0 was measured](figures-of-4.md). The graphs, the longer runs, the small runs and the light nodes are of 3.0 or 3.1.
+
+### A night on six nodes
+
+Six warm one-core nodes with TLS took two healthy payments runs in turn, on new seeds. 3.1 and 4.0 (at `ebc0b891`) alternated three times on an AMD EPYC machine of 32 cores, where the measurements ran side by side on separate cores.
+Every report equalled the local one. The gain is that of the medians, and **a miss is bold**.
+
+| | runs an hour a core | the nodes' CPU seconds a run | gain in runs | bar |
+| --- | --- | --- | --- | --- |
+| 3.1, compressed JSON, two clusters | 420, 435, 465; 435, 465, 450 | 8.2, 8.0, 7.6; 8.1, 7.8, 7.6 | | |
+| 4.0, compressed JSON | 390, 495, 510 | 8.4, 7.1, 7.3 | **1.12** | 1.5 |
+| 4.0, column logs | 780, 765, 735 | 4.6, 4.7, 4.8 | **1.73** | 2 |
+
+A rate counts only the 26 to 52 runs of 40 s, so the CPU seconds are the steadier figure.
+
+```sh
+bench/cluster.py --nodes 6 --secure --seconds 40 --only cpu RUN...
+```
+
+### A system that nobody tuned for
+
+Two simulators in `bench/systems` were each written with 60 questions, a quarter of them peaks, and [tried only once they were finished](two-blind-systems.md).
+Each figure is the mean CPU of ten healthy runs, each checked cold from plain JSON on a core of its own (`bench/decided.py`). The versions alternated three times. 3.1 was spared the two questions of each that it can't parse.
+
+| | fully decided | CPU seconds a run | runs an hour a core; the bar is 100 |
+| --- | --- | --- | --- |
+| a stock exchange, 3.1 | 0 of 10 | 177, 216, 149 | 0 |
+| the same, 4.0 at `ebc0b891` | 10 of 10 | 62, 59, 54 | **58, 61, 67** |
+| an edge cache, 3.1 | 0 of 10 | 161, 130, 123 | 0 |
+| the same, an earlier 4.0, at `7075dbf9` | 10 of 10 | 104, 103, 101 | **35, 35, 36** |
+
+Three peaks take half of the exchange's time. A stream processor, on which the solver was tuned, is fully decided on one seed and not on another.
+
+### Small runs' waits
+
+`bench/waits.py`, on one-core nodes with TLS on one busy AMD EPYC machine ([the runs](small-waits.md)).
+
+| | bar | measured |
+| --- | --- | --- |
+| the slowest 1% of single small runs, on three nodes with nine payments runs open | 5 s | 1.3 s |
+| a whole `submit --wait` of 50 small runs beside those, with its own start on the nodes' cores, which is about half; alone it takes 2 to 3 s | 5 s | **6.5 to 10.4 s** |
+| a warm, idle node's share of a core; a keeper's | 1% | 1.0%; **1.7%** |
+
+Each is one run.
+
+### Faults and overload
+
+Four one-core nodes without TLS and their client shared four cores of a busy AMD EPYC machine. Small payments runs were sent singly, with 202. Faults met 40% to 60% of capacity, at which the slowest 1% of verdicts take about 0.5 s.
+Each figure is from one run ([faults](quick-failover.md), [overload and scale](one-queue.md#at-scale-and-under-overload)).
+
+| | bar | measured |
+| --- | --- | --- |
+| the slowest 1% when the catalog's leader is killed; is frozen | 3 s more | 1.6 s; 2.9 s |
+| when ZooKeeper's leader is frozen; another node is | 3 s more | **4.0 s**; 3.1 s |
+| when any one node has a tenth of a core; has syncs of 2 s | 5 s more | up to 4.4 s; up to 3.7 s |
+| verdicts a second at 2.5 times capacity; at 3 times and more | 90% | 100%; **50% to 87%** |
+| 900 runs behind 25 s of another batch's, against their time alone | 2.5 | 1.9 |
+| what the leader's death adds, with 2,000 light workers, three keepers and 300 tiny runs a second on those cores | 3 s | **3.6 s** |
+
+Up to 2.5 s of a freeze are the client's own, until it leaves the silent node.
+
+### Light nodes
+
+`bench/Thousand.java` has light nodes check tiny runs that sleep for 12 s, against three real one-core keepers with TLS, all on four cores. Every verdict was right, and no session was lost.
+
+| seconds that a frozen leader adds to the slowest 1% | the catalog's | ZooKeeper's |
+| --- | --- | --- |
+| 600 nodes, 20 runs a second | 4.4 | 3.0 and 3.5 |
+| 1,000 nodes, 33 runs a second, before [the last two changes](thousand-nodes.md#a-leaders-death-again) | not measured | **9** |
+
+### Deadlock, isolation and registers
+
+`taskset -c 0 bench/graphs.py --seed 71203`: healthy runs of 512 processes with Zipf-hot keys, a fresh process for each question, and a heap of at most 4 GiB. Each was measured once, on a busy machine, where
+reading a run took 1.0 to 2.8 s. Times are seconds to decide and confirm in full, and in brackets the ratio to that process's reading. The aim is 3.
+
+| question | events | no skew | `skew = 500` |
+| --- | --- | --- | --- |
+| deadlock | 2 million | 2.4 (1.4) | 5.2 (3.5) |
+| read committed | 2 million | 15.1 (8.7) | |
+| serializability | 2 million | 21.8 (18.2) | |
+| `possibly not linearizable` | 2 million | 5.7 (3.1) | 8.1 (2.9) |
+| the same, of a quorum | 2 million | 5.4 (3.8) | 7.6 (5.2) |
+| the same, a million operations on one key | 3 million | 4.6 (1.8) | 5.5 (4.6) |
+| the same, on 1,000 keys | 3 million | 5.5 (5.3) | 10.7 (8.6) |
+| `definitely not linearizable` | 2 million | 4.7 (1.7) | 4.1 (3.5) |
+| the same, from the clients' logs alone | 2 million | `incomplete` | 4.9 (4.4) |
+
+The low ratios for registers come from slow readings; about 4 is usual. The million operations on 1,000 keys took 6.9 s of CPU with reading, and 12 to 19 s under heavier load.
+Ten times the events took two to ten times as long. [The journal](graphs.md#second-round) has repeated runs, and says where the time goes.
+
+### Longer runs
+
+One node on one core, with the heap that 16 GiB give it (`JAVA_OPTS=-Xmx9600m cutcheck node --copies 1`) and the default limits, confirmed every verdict of these runs from `submit --wait`.
+It reached 9.8 GiB resident. Each long run was measured once, on a busy machine, between two short ones on the warm node. The bar is 12 times their mean.
+
+| seconds of the node's CPU | 2 million events | 20 million | ratio |
+| --- | --- | --- | --- |
+| payments, seed 5 | 5.2, 4.0 | 53.8 | 11.7 |
+| payments, a new seed | 4.0, 3.7 | 36.7 | 9.5 |
+| Tollgate, seed 5 | 6.9, 8.5 | 99.1 | **12.9** |
+
+[An earlier trial](waiting-for-memory.md#long-runs) of nearly the same engine gave 7.6 for payments and 9.9 for Tollgate.
+
+### Small runs
+
+One run of `bench/farm.py FOLDER`, on a busy machine: three new nodes with one core each, on disks and without TLS. The client shares their cores. Runs have a median of 1,000 events and 11 questions, and every verdict is checked.
+
+| with 100,000 runs | |
+| --- | --- |
+| `submit --wait`, with a heap of 400 MB | 308 s, and 8.1 ms of the nodes' CPU a run |
+| gate, digest and home page on a node that has just restarted, three times; the aim is 5 s | **5.8, 7.2 and 8.6 s** |
+| deleting the batch, just after all nodes' start; the aim is 30 s | **36 s**. Single runs meanwhile waited 5 s at most |
+
+| with one `PUT` for each run (`--runs 8000 put put`), ms of the nodes' CPU a run | 2.1 | now |
+| --- | --- | --- |
+| the first 8,000 | 100 | 35 |
+| the next 8,000 | 84, on a busier machine | 19 |
+
+The 6 million runs below were [filled through the catalog's commands](six-million.md) (`fill`), with tiny files.
+
+| | |
+| --- | --- |
+| 15,000 runs through `submit`: on an empty cluster; with 6 million stored; on a bucket with 30 ms added to each request | 129 s; 129 s; 124 s |
+| with 6 million: a killed node, until it is ready | 9 to 12 s |
+| the same with an empty folder | 117 s, and about four minutes until it has its rows |
+| deleting a batch of 100,000 | 23 s. Single runs meanwhile waited 8.4 s at most |
+| a listing with its count, by a batch, a tag or a prefix | 0.1 to 0.4 s |
+| a node's resident memory at most; a keeper's rows; a snapshot | 2.5 GiB; 1.7 GB; 1.0 GB |

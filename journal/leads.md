@@ -12,21 +12,23 @@ None is open.
 
 **Others**
 
+- Under the audit at full pace, [long searches pile up](audit-of-4.md#what-broke), and 78 had not ended 13 minutes after the load. It may be only overload.
+- A leader that answers calls while its own are dropped steps down only after two rounds of 5 s. On a crowded machine that once stopped acknowledgements for [10.6 s](promise-checks.md), where P87 says 10.
+- A keeper that is still starting answers "this node is no keeper". Python's refusal to seal names `b.jsonl` for `b.cut`. A digest counts a batch's doubt as one of its runs.
 - The recipe `duplicates_were_tried` has no simulator. Six Raft recipes and the three for isolation are judged only as groups.
 - `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
 - `Peers.awaitsAServer` counts departed nodes that are no keepers. `Drains.keepersAmong` would let a keeper go that is up as an ordinary node.
-- Once, `--accept ''` found no batch in doubt, five seconds after one had been.
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
 - An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.
 - All teams' writers share one allowance of memory.
 - Importing 20,000 spans of one millisecond did not end in 200 s.
 - `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so.
-- A killed `highest` seems to redo its finished searches. A run's second expiry may cancel its open job.
+- A killed `highest` seems to redo its finished searches.
 - Draining a node that is never ready may hang.
 - A node that the bucket begins to refuse raises the alert, but stays ready. A call with many runs that has too many entries gets 413 without asking larger nodes.
 - After a holder with two damaged snapshots had restarted, `under_replicated` was once still 1 after 40 s.
-- After a restore, an expired run that is sent in another tar may get a rejection that nothing mends. A running node's promised retention may be stale.
+- After a restore, an expired run that is sent in another tar may get a rejection that nothing mends.
 - Under a load of 200, `scripts/test-image` failed on ZooKeeper's line "Unsuccessful handshake".
 
 ## Leads that did not show
@@ -35,6 +37,7 @@ Those that showed have their files in [bugs](bugs).
 
 | lead | how it was tried |
 | --- | --- |
+| runs [seemed to lack a copy](promise-checks.md#the-last-checks-of-31) after a rebuild | with the present count, all had three after [each of three rebuilds](audit-of-4.md), two of them in zones. Those had up to 3,500 runs, and the first audit 34,000 |
 | `?proofs=true` on a small node | 3.0 gave 200 for 2 million events on a heap of 448 MB |
 | long-dead fingerprints hide a thin surge | they add nothing to the latest nights' rate (`RegressionsTest.fingerprintsThatAreLongDeadHideNoSurge`), and lower the test's level only by their number |
 | a rare bug's failures of several questions are not judged together | `follows_from` makes them one fingerprint, and `--resolve` closes a whole issue: the simulated months then miss no return |
@@ -48,4 +51,8 @@ Those that showed have their files in [bugs](bugs).
 | a bucket's 403 for a missing key | by reading: it gives 503, and is never taken for absence |
 | `/readyz` from 50 nodes on | in simulation |
 | `verify` confirms an `avoidable` of a `for` whose schedule was deleted | by reading: the checker then decides that binding itself |
+| `--accept ''` once found no batch in doubt, five seconds after one had been | on four real nodes it says "no batch … is in doubt" also when it has just ended the doubt: that is its result, and not what it found |
+| a running node's promised retention is stale after a restore | three keepers with 10 s were restored from a backup that did not know a fourth node's hour. That node, which ran throughout, promised it again, and a new run was there after 70 s. Before the promise a run had gone in 11 |
+| a hard `linearizable` breaks the pace of a budget | 20,000 operations of 50 clients took 7, 11 and 20 s of one busy core with budgets of 0, 500 and 1,500 million steps. That is 9 s for 1,000 million, as promised, after the free steps |
+| a run's second expiry cancels its open job | by reading: `RunExpiry` does so on purpose, after a second full retention. The check is then `cancelled`, which is no verdict |
 | blank nodes on a bucket that has runs but no archive | three real nodes, started twice, answered only 503 |

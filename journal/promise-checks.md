@@ -773,3 +773,65 @@ The audit walked each disk once, and read files as it went. So it could miss a p
 `audit/copy_count.py` lists all disks twice before it reads any. A copy counts only if both listings have it, which is stricter than before.
 A run is looked at again only if a file that may hold it came or went meanwhile, and after ten such looks it is short. Its tests put a rewrite or a move between any two steps of a look.
 The counts in a bucket, and from listings that an operator makes, are as they were.
+
+## The final check of 4.0
+
+A recorder and a judge that share no code with the product or with the audit's rules tried what earlier checks of 4.0 had left out: partitions, disk faults, a bucket, deposed leaders, and receipts under load.
+They borrow only the audit's test hosts, and are kept outside the repository. **No run showed a loss, a wrong verdict or a false pass.**
+
+### What was promised
+
+The list was made from the brief, sections 12 and 14 of the contract, the README, and the pages on promises, workers and HTTP.
+
+| promise | the record must show |
+| --- | --- |
+| an acknowledgement needs two of three replicas, or the bucket (P1, P49, P75, P90, P99) | none from a node that is cut off, while only one disk can sync, or while the bucket is away |
+| what is acknowledged stays (P2, P8, P9, P51, P52, P80, P91, P106) | no later 404 on any node, and the same bytes at the end and after a rebuild |
+| `held` has a confirmed witness (P3, P26) | a cut that the judge itself finds consistent and true, with "confirmed in full" |
+| `never_held` is no guess (P4) | the status of a visit of every cut, or for large runs the planted one |
+| verdicts are final and deterministic (P5, P15, P24, P66) | the whole report of `cutcheck check`, but for `stats`; no `running` after it; no alarm |
+| no job is lost, whatever workers do (P6, P62, P150) | a final report or a rejection for each acknowledged run and recheck, with nobody asking again |
+| inconsistent logs are rejected, also after a 202 (P7, P115, P140) | the problems of `cutcheck check`, and never a verdict |
+| a name has one set of logs, and a deletion stands (P50, P53, P110) | one winner of each race; 404 after a 204 |
+| the gate passes nothing that is failed, rejected, unvalidated or short (P43, P113, P140) | no exit code 0 once such a run is acknowledged, in each batch that it was sent to; the exact code in the end |
+| a batch is whole, and `submit` exits as `check` does (P42, P61, P126) | each run once, under its true status |
+| receipts witness a loss, and stop nobody else (P105) | no 412 without a loss, and positions that never fall; after one, only 412 or 503 for that client |
+| the cluster recovers by itself (P55, P75, P76, P100, P101) | only listed statuses; ready within 120 s; an acknowledgement every 10 s while one node is dead, frozen or cut off |
+
+### The runs
+
+About a dozen clients sent JSON and column logs, singly and in bulk, with and without `Prefer`, and by `submit`. They gated at once after a 202, raced for names, mended rejections and read from any node.
+Four nodes with TLS, three of them keepers, and four workers shared five cores. One worker was replaced every 25 s. The machine's load was 34 to 150, so the times are no benchmark. The bucket was moto.
+
+| of | faults |
+| --- | --- |
+| the catalog's leader | killed, stopped, frozen, at a tenth of its time, or woken just as it is deposed; cut off whole, from one keeper, or for calls alone in one or both directions |
+| the network | all nodes apart; a quarter of the packets lost; workers cut off |
+| disks | old, empty, full, flipped bits; syncs that hang or fail, also on all nodes but one; power lost by all, also with one disk emptied |
+| workers | all killed; all frozen, and woken under another leader |
+| the bucket | refusing, frozen, or out of reach for the leader or the workers |
+| the end of a run | the catalog lost under load, on a bucket with every disk, and rebuilt; then all disks old |
+
+| seed | commit | what | faults | acknowledged uploads | of those, 202s of inconsistent logs | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 760001 | `54ea55972` | disks, a first trial | 4 | 323 | 31 | **failed by the recorder's mistake**: it never read back two runs that only a second batch had got a 202 for. Stopped in its last step |
+| 760002 | `54ea55972` | bucket, 20 workers | | | | **the recorder crashed**, as it emptied a worker that had not yet started |
+| 760003 | `54ea55972` | 20 workers; the bucket away for 602 s, with all workers and then the leader killed half way | 4 | 194 | 27 | all kept. A first start was stopped within seconds, to mend the recorder |
+| 760004 | `54ea55972` | disks | 11 | 834 | 103 | stopped to lower the machine's load. Nothing was broken so far, but nothing was read back |
+| 760005 | `199b160d7` | disks, every fault | 33 | 2,574 | 397 | all kept |
+| 760006 | `e35f93c6a` | disks, five keepers, longer searches | 9 | 455 | 73 | all kept |
+| 760007 | `e35f93c6a` | bucket, every fault | 30 | 2,085 | 337 | all kept |
+| 760008 | `23a0d2966` | nine workers, so that nodes leave them the jobs; no rebuild | 5 | 374 | 59 | all kept |
+
+After each run the judge is given up to 25 doctored copies of the record, each with one slip, such as a `held` turned to `never_held` or a gate's 2 turned to 0. It caught all 25 on seeds 760005 and 760007, and missed none elsewhere.
+
+### What they showed
+
+- After the ten minutes without a bucket, the first upload was acknowledged in 1.5 s. Three `submit`s had exited with 4 meanwhile, as their patience ran out.
+- In the five whole runs, keepers logged 24 times that they ended a silent leader's session. A killed, frozen, starved or cut-off leader stopped acknowledgements for at most 3.7 s, or 6.2 s with the workers frozen too.
+- **A leader that answers calls, but whose own are dropped, is the slowest case:** no acknowledgement for 7.1, 7.6 and 10.6 s on disks, and 1.0 s on a bucket. Nobody finds it silent. In the slowest case it stepped down by itself, after two rounds of 5 s
+  in which no holder took its block. P75 names only dead and frozen nodes, but 10.6 s is over P87's 10 s. That was at a load of 68, and is not mended.
+- With all disks old, the cluster stopped and named `cluster rebuild` if the bucket, or a machine's memory, knew better. With those gone too (760006), the client with a receipt got 412 47 times, one 503 and no other answer, `submit` exited with 4, and another client's 94 writes were served.
+- Seven small histories tried `import jepsen --initial`. Each lost value failed, but for the one case that [the manual](../docs/jepsen.md) names.
+
+Not tried: lines and mutes, hooks, expiry, zones, full-size runs, overload and its 503 after 45 s, older clients, and the choice of keepers in clusters of 50 nodes or more. Copies were not counted on the disks; power losses with an emptied disk stood in for that.

@@ -52,6 +52,22 @@ Somebody who wrote none of the product compared the documents of 3.0 with each o
 
 The other changes since 3.0 add to their promises. P109 now also uses a backup that has more than the archive.
 
+## Narrower than at 3.1
+
+Model-labelled, by a reader who wrote none of 4.0.
+
+| | what forces it | outcome |
+| --- | --- | --- |
+| P72, 75 s for 45 | nothing | Restored. 3.1 had both limits: 45 s for a full node, and 75 s in all. An upload now gets 503 after 45 s if no machine has taken its job. To lower both would have refused runs that are being read. Tried on four real nodes that took no jobs: 503 after 45.9 s, and 200 for the repetition once they did. Unlike in 3.1, the 75 s include the run's own validation |
+| P50, only plain uploads | nothing but the status: the contract's section 14 gives 202 to a client that asks for it | Restored for all uploads. `EarlyAnswersTest` races nine with `Prefer`. The product needed no change |
+| P133, only after 4.0 | nothing | Restored. No keeper of 4.0 leads beside an older member (`FormatUpgradeTest`). The hour for a node that is down was never in the promise, and does not apply to this upgrade |
+| P21, an unknown string under `--strict` | section 12, the gate's last rule | Stays. One run is judged as before |
+| P52, a 404 after a 202 | section 14: such a run "is validated later", and by P7 a rejected one is not kept | Stays. Its report and its batch keep the rejection. A client that sends no `Prefer` sees what it saw |
+| P110, only calls that state their position | section 12's break: a write without `Cutcheck-Sent-At` may only add, and uploads, pins and requests never need it | Stays. The promise now also says what holds for the others |
+| P87, upgrades one by one | **no rule of the contract.** It was [a choice](one-stop-upgrade.md), since 4.0 changes the gate's rows, the queue and the nodes' calls | **Not restored:** that takes running beside 3.1, which is a new design. The changelog has the step, and the promise now names the exception |
+
+The page leads with six promises. Three limits on copies stood again under "What is not promised", and are now only in the fault model.
+
 ## Admitted, and not tried before
 
 | | what 3.0 admitted | outcome |

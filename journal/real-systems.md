@@ -60,3 +60,9 @@ acknowledgement leaves, by luck, and logging arrivals would turn that luck into 
   searched correctly is left to the tests against brute force. Searches for `definitely` have levels instead of ranges, and are not logged.
 
 It has found no bug in the cluster so far.
+
+## A scenario that could not go on
+
+Once, on a crowded machine, the Ratis example found no leader after its first fault. The same seed then passed 21 times, so it was a race. Ratis counts no vote of a server whose log is empty.
+If the third server had heard nothing yet when the leader was cut off, the other two could elect nobody. Holding that server back gave the same failure, with the same output, though the first one's own log was not kept.
+The scenario now begins its faults once every server has applied an entry, and passes with that server held back. Its faults, limits and checks are unchanged.

@@ -358,3 +358,14 @@ Model-labelled, by reading only. Neither is weaker without need.
 | `OtlpDoubtsTest`'s sound input had one span, and a count of 442 from another service | counts in files are now held against the spans | the count is that one span's |
 
 The scripts that import files now pass under `--strict` for the new doubt alone. So all 18 were also run with `--accept uncounted-spans` added to each import, and kept their promise both ways.
+
+## The whole run on 4.0
+
+Model-labelled, by a reader who wrote none of the replacements but `JobQueueTest`. [The runs](reproductions-on-4.md) have their own page.
+
+| reproduction | why it can't judge 4.0 | now | as strict? |
+| --- | --- | --- | --- |
+| `run-sealed-without-an-event` | **it exits 1**, though no write fails: it looks for `b.jsonl`, and the log is `b.cut` | `test_a_write_that_failed_in_another_program_stops_the_seal`. The script's other two cases still set up, and are refused | stricter: it has both encodings, and requires that `resume` is refused too. All its cases failed when the mark was ignored |
+| `pinned-run-blocks-new-batch` | [as above](#open-and-closed-bugs) | `RunIdentityTest.theRunsThatPinsKeepOfEarlierBatchesAreNotInANewOnesWay` | yes, by reading. It pins two runs under long names, and also requires that neither counts. It lacks the script's control, a pin under the bare name, which the script still passes before it stops |
+| `preempted-check-waits-five-minutes` has no script | its `JobQueueTest` was deleted with the jobs' owners, and no list said so. `LeaseQueueTest` has the order of grants, but not that of a machine's own line | a new `JobQueueTest` | stricter: no newer run may pass a check that is put back, where three could. It failed with the newest first. Nobody else has checked it |
+| `long-job-restarts-for-ever`, `long-jobs-stolen-in-circles` | they can, but only on a core that searches 300 million cuts in 45 or 55 s | `EveryJobEndsTest` | yes, by its difference from 3.1: the same limits, with jobs that name no owner |

@@ -80,3 +80,74 @@ Another reader found the changed rules of the audit, the pinned differences, `La
 
 `MembershipTest.aNodeThatIsToReplaceAnUnknownServerIsNotReady` failed once. It took "runs no server" for "has given up", which now also holds while a node still tries. It waits for the reason instead, and asserts all that it did.
 `ManyRunsTest.singleUploadsThatCrowdIntoABatchShareFiles` failed once, when a node removed its disk's probe while the test counted files. It now passes over that one file.
+
+## Before the release of 4.0
+
+Model-labelled, by a reader who wrote none of the round's code. Nobody else has read these changes to tests.
+
+### What had become laxer
+
+| test | what it let pass | now |
+| --- | --- | --- |
+| the chart's worker | a worker that fails most jobs, since runs were sent until it had checked one | the nodes take no job meanwhile (`CUTCHECK_NO_JOBS_WHILE`), one run is sent, and the worker's log may show no failed attempt. The worker has its default cores again |
+| that nodes leave jobs to workers | no test pinned the ratio | `LeaseQueueTest` has 0, 7, 8 and 9 workers' cores beside two of a node, and workers that fall silent. With 5 for 4 in `Takers`, two cases fail |
+| `LeaseQueueTest`, the order under overload | any order within 60 places | the old test's starts were its grants, since nothing was fetched ahead. Under the same load, the leader's first grants must again be in exact order. They were. The limit on starts stays too |
+| the same, a killed leader | 3.7 s, where the bar is 3 | under 3 s; see below |
+| `AgainstCpSatTest` | its floor counted the cores of a solve without cliques, whose bound need not be exact | it counts the real path alone. That needs cores less often than it did, so instances are drawn until 76 have needed them: 159, for 150 |
+| `Browser.click` | it could repeat for ever | ten attempts |
+| windows whose check runs out | no test | `UnconfirmedWindowsTest`, which fails without that branch of `Checker.publish`. It spends the budget itself, so that a quicker checker can't take the case away. A stated budget of 500 million steps reaches the branch too, and 800 million decide |
+
+**The killed leader.** The simulation let its session run for all 2 s, but the keepers [end it sooner](quick-failover.md#ending-the-leaders-session), and `SilentLeaderTest` holds them to 0.9 s. The case now takes those 0.9 s.
+The old case stays, with its limit, for a leader that the keepers can't tell to be dead. **There the bar is missed.** At `76e47995` no case had an election that took any time.
+
+| the worst job's time beyond its work, five histories | seconds |
+| --- | --- |
+| the leader is deposed after 0.9 s | 1.8 to 2.4 |
+| its session runs out | 3.0 to 3.4 |
+| the same, if a new leader listens for 0.3 s with no allowance for the links | 2.7 to 3.2. Not kept: it misses too, and [without that allowance jobs ran twice](one-queue.md#what-was-wrong-at-first) |
+
+### The tests that lost most lines
+
+Against `7c4b92d1`, case by case.
+
+| test | what was gone | now |
+| --- | --- | --- |
+| `MonthsOfNightsTest` | most lines moved to `SimulatedProject`. Gone were the bounds on alarms by chance while the code changes, on gates that fail for a returned bug's other fingerprints, on the absence before a miss, and on the fixed seeds' misses | alarms by chance are held to 1 gate in 100, which is stricter than it was. The other three are back for a team that resolves nothing, as in 3.1 |
+| | **Not as in 3.1:** 11, 2, 0 and 13 unresolved returns pass, where only faint ones did. The least chance of an absence before a miss is 3 in 100,000 with 30 runs, and 1 in a million in the hard workload, for 1 in 10,000 | the contract's bound of 1 gate in 100 [forces that](open-and-closed-bugs.md#dividing-the-level), and the changelog has the break. Those figures are now pinned |
+| `StoredGatesTest` | of eleven cases, six required the gravest gate or a fresh judgement, which the contract has ended. Two have successors in `StandingTest` | the other three, on readers' gates, are back there, and passed. Of the last, only the reader's own answer is left, since it is not recorded |
+| `ModelSeries`, `GateModel` | the model of 3.1's rule | nothing to restore. `GateModelTest` compares the gate with a model of today's rule, and has its five cases |
+| `RebuildTest` | a rebuild beside an older node had no successor | it is back, and passed. The blank cluster's backup is in `FoundingTest`. The cases of a second cluster follow `cluster init` |
+| `SpreadTest` | a lone zone takes no runs any more, and the pin moved to `LayoutGuardTest` | nothing to restore |
+| `LateCallsTest` | it grew. Two cases required that plain removals are served at once | they now get 428, by a marked break |
+
+### Runs
+
+| | result |
+| --- | --- |
+| `LeaseQueueTest`, `AgainstCpSatTest`, `MonthsOfNightsTest`, `StandingTest`, the restored case of `RebuildTest`, `UnconfirmedWindowsTest` | passed |
+| `AwaitedUploadsTest` | its new case failed with 76 s before [the fix](promises-compared.md#narrower-than-at-31), and passed after it |
+| `EveryJobEndsTest`, `VanishingClientsTest`, `EarlyAnswersTest`, `GateBrowserTest`, `DocumentsTest`, `ArchitectureTest` | passed, once each |
+| the chart's test of a bucket | passed, once |
+
+### A second reading of the release's other changes
+
+From `54ea55972`. By reading, unless it says otherwise.
+
+| change | finding |
+| --- | --- |
+| `ImportJepsenTest`'s rows with `--initial` | stricter: more histories must fail. Four rows moved to a test that keeps their exit codes, and also requires the doubt, and no pass under `--strict` |
+| `test_older_clients.py`, for 1.0's `--parallel` | stricter: nothing may be stored, and the batch must fail |
+| the system tests' `Api` sends `Accept` | it asserts all that it did, but no longer looks like a bare Java program, some of whose uploads are now refused. That is a break, and `test_older_clients.py` pins both sides of it. Two tests whose proxies drop all headers were run, and pass |
+| `CheckCommandTest`'s bar, a heading in `GateBrowserTest` | new wording, and as strict |
+| the audit's limit on ad-hoc queries | as strict, for the limit of one queue: 256 for each node, in all. It no longer excuses queries that have moved, and so its two tests of that went. One node no longer refuses at 256 |
+| the audit's listing by `find` | the same files, exclusions and versions. It passes over errors, as the walk did |
+| the audit's full disks, on a bucket | at 8.5% free it required a refusal, and now that the run reaches the bucket. P82 allows either. A refusal is still required at two levels, and on disks nothing has changed |
+| two of the README's known issues, moved to "What is not promised" | **weaker:** in 3.1 they were bugs against P10 and P31. They now stand under "Where the program falls short", and those promises are as they were |
+| a third bullet there, on older clients behind a proxy | a real limit of the refusal of older clients, which is new in 4.0 |
+| `LeaseQueueTest`, now that workers suffice from twice the nodes' cores | as strict: 3 and 4 cores lie on either side of the new ratio, as 7 and 8 did of the old |
+| the new `JobQueueTest` | stricter than the one that was deleted: no newer run may pass, where three could. Its real clock only orders the jobs, so load can't fail it |
+| `ModelOverflowTest`, `ProgressLineTest`, `open-bugs/lost-first-value-passes`, the audit's workers on a bucket, and single new cases | they only add |
+
+That is all up to `d24760fa4`. `WholeAnswersTest` and one case of `BatchGateTest` were run for it.
+
+`LeaseQueueTest`'s killed leader was read by another in turn. The old case is still there, with its timing and its limit of 3.7 s, and the new one only adds.

@@ -66,7 +66,7 @@ In the last row the search stalls on a sound part, and a sweep from there costs 
 ## A model's overflow
 
 The search stops at the first order that works, so it noticed an overflow only by luck. Bounds alone, as for a query's own arithmetic, would refuse a model that doubles a value under a condition.
-So bounds clear most models at once, and for the rest all starts of an order are tried, for up to 50 million steps. The checker still takes that `invalid` on trust.
+So bounds clear most models at once, and for the rest all starts of an order are tried, for up to 50 million steps. The checker still takes that `invalid` on trust, and it [once was wrong](bugs/model-overflows-in-an-impossible-order.md).
 
 ## The shipped suites
 

@@ -38,3 +38,5 @@ So it was given to the solver's work as one more system to mend on, and the exch
 
 Peaks that count keys are half of the time or more in both. The figures also include a cold process that reads plain JSON, which a warm node with column logs would not pay; that was not measured.
 Two systems by one author are a small sample. The stream processor, before them, had five open questions at the first try.
+
+Both have since been [profiled](hot-paths.md), so neither is blind any more.

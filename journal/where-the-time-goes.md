@@ -186,3 +186,5 @@ It then had no idle time for 70 s, acknowledgements came in bursts with 2 s betw
 2. **A one-core leader has too little slack to recover.** See above.
 3. **Six passes over the network for each byte,** 1.6 s on nodes and workers, against 0.5. Nodes without workers would save two of them, and have still not been run with columns.
 4. A node that has no time for a job should not take one.
+
+[The release's trials](real-machines.md) took up the second and the fourth.

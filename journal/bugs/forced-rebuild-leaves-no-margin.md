@@ -22,7 +22,7 @@ So a rebuild now asks each keeper for the last forced rebuild in its rows. If th
 The keepers may have lost their rows too, and `--force` then took the abandoned restore though a holder had the one in use. So a rebuild also reads a snapshot of each archive that ends below its own restore.
 
 The stop stays open. The same disks result if the higher restore is the later one, made with a clock that was behind, and the keepers are then put back. There the stop is right, and only the time of day tells the two apart.
-Ordering restores by that alone was tried in 769438a4, and caused this bug.
+Ordering restores by that alone was tried in 769438a4, and caused this bug. For 4.0 it was read again and left: to serve on would turn a loud stop into a silent loss in the second case.
 
 ## Test
 

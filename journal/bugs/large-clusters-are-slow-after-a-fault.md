@@ -7,7 +7,7 @@ A [comparison of the promises](../promises-compared.md) with the brief, the othe
 ## How it showed
 
 From 100 nodes on, a silent node loses its checks after 18 s and repair starts after 28, where P71 and P76 say 6 and 16. Both had been reworded to allow that.
-On 484 machines [the leader's death added 13 s](../earlier-figures.md#the-night-on-484-machines) to a run's wait, where P87 says 10.
+On 484 machines [the leader's death added 13 s](../earlier-figures.md#the-night-on-484-machines) to a run's wait, where P87 says 10. That was 3.0. With 4.0 it added [7.6 s on 257](../real-machines.md), of which only 77 were nodes.
 
 ## Cause
 

@@ -28,4 +28,4 @@ None.
 
 ## Fixed in 4.0
 
-The nodes [refuse the uploads and gates of older clients](../older-clients.md), which `upgrade/test_older_clients.py` shows with each release's own program. The client of 1.0 is still served if it is given several servers or `--parallel`.
+The nodes [refuse the uploads and gates of older clients](../older-clients.md), which `upgrade/test_older_clients.py` shows with each release's own program. The client of 1.0 [took a second fix](first-release-stores-short-runs.md).
