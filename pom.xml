@@ -4,7 +4,7 @@
 
   <groupId>io.cutcheck</groupId>
   <artifactId>cutcheck</artifactId>
-  <version>4.0</version>
+  <version>4.1</version>
   <packaging>pom</packaging>
   <description>Decides what could, or must, have held in a distributed run, from its logs.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-cli</artifactId>
 

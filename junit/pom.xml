@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-junit</artifactId>
   <description>Asserts cutcheck queries in JUnit 5 tests. Java 11 or later.</description>

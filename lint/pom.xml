@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-lint</artifactId>
   <description>No code: runs PMD once over the checker's modules, so that none waits for it. Those of the cluster, and cli, run their own.</description>

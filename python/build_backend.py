@@ -11,7 +11,7 @@ import tarfile
 import zipfile
 from pathlib import Path
 
-VERSION = "4.0"
+VERSION = "4.1"
 NAME = f"cutcheck-{VERSION}"
 HERE = Path(__file__).resolve().parent
 METADATA = f"""\

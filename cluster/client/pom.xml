@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-client</artifactId>
   <description>A client of the HTTP API. It needs nothing of the server.</description>

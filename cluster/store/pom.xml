@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-store</artifactId>
   <description>The runs' files: replication, repair and clean-up, on disks or in a bucket.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.cutcheck</groupId>
     <artifactId>cutcheck-cluster</artifactId>
-    <version>4.0</version>
+    <version>4.1</version>
   </parent>
   <artifactId>cutcheck-zookeeper</artifactId>
   <description>The embedded ZooKeeper server, with a guard against old disks.</description>

@@ -8,7 +8,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
-    <cutcheck.version>4.0</cutcheck.version>
+    <cutcheck.version>4.1</cutcheck.version>
   </properties>
 
   <dependencies>

@@ -28,13 +28,33 @@ import org.junit.jupiter.api.Test;
 class EngineNameTest {
   /** Add a line for a new name. Change one only if the corpus itself has changed. */
   private static final Map<String, Long> CHECKSUMS =
-      Map.of("2.1", 3519590737L, "3.0", 1257590832L, "3.1", 1257590832L, "4.0", 3100188243L);
+      Map.of(
+          "2.1",
+          3519590737L,
+          "3.0",
+          1257590832L,
+          "3.1",
+          1257590832L,
+          "4.0",
+          3100188243L,
+          "4.1",
+          3100188243L);
 
   private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
-      Map.of("2.1", 2055267270L, "3.0", 2055267270L, "3.1", 2055267270L, "4.0", 2055267270L);
+      Map.of(
+          "2.1",
+          2055267270L,
+          "3.0",
+          2055267270L,
+          "3.1",
+          2055267270L,
+          "4.0",
+          2055267270L,
+          "4.1",
+          2055267270L);
 
   private static final Map<String, Long> CHECKSUMS_OF_GRAPHS =
-      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 1313548643L);
+      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 1313548643L, "4.1", 1313548643L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;

@@ -25,7 +25,7 @@ public record Report(
     Map<String, Long> stats)
     implements RunResult {
   /** The engine's version. It must change whenever any final verdict could. */
-  public static final String ENGINE = "4.0";
+  public static final String ENGINE = "4.1";
 
   public Report {
     warnings = List.copyOf(warnings);

@@ -492,9 +492,9 @@ class HttpApiTest {
     // A blank cluster is at the first level.
     a.put("/v1/suites/founding", "[q]\nquery = 'possibly true'").is(201);
     Eventually.holds(
-        "the level to rise", () -> c.get("/v1/cluster").json().path("format_level").asInt() == 3);
+        "the level to rise", () -> c.get("/v1/cluster").json().path("format_level").asInt() == 4);
     JsonNode nodes = c.get("/v1/cluster").is(200).json().get("nodes");
-    assertThat(nodes.findValuesAsText("format_level")).containsExactly("3", "3", "3");
+    assertThat(nodes.findValuesAsText("format_level")).containsExactly("4", "4", "4");
     assertThat(nodes.findValuesAsText("leader"))
         .containsExactlyInAnyOrder("true", "false", "false");
     for (var path : a.get("/openapi.json").is(200).json().get("paths").properties()) {

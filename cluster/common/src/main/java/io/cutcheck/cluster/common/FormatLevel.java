@@ -11,8 +11,8 @@ public final class FormatLevel {
   /** That of 4.0. Rows of a lower level are converted before they are served. */
   public static final int OLDEST_SERVED = 3;
 
-  /** The newest that this program reads. */
-  public static final int NEWEST = 3;
+  /** The newest that this program reads: that of 4.1. */
+  public static final int NEWEST = 4;
 
   private FormatLevel() {}
 }
