@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("long")
 class SpreadSearchTest {
   private static final int NODES = 4;
+  private static final Map<Machine, Fault> STRUCK = new HashMap<>();
   private static final long AMPLE = 1_000_000_000_000L;
 
   @TempDir private static Path folder;
@@ -57,6 +59,7 @@ class SpreadSearchTest {
     PAUSE;
 
     void strike(Machine node) throws Exception {
+      STRUCK.put(node, this);
       if (this == KILL) {
         node.kill();
       } else {
@@ -65,6 +68,7 @@ class SpreadSearchTest {
     }
 
     void heal(Machine node) throws Exception {
+      STRUCK.remove(node);
       if (this == KILL) {
         node.start();
       } else {
@@ -119,6 +123,14 @@ class SpreadSearchTest {
     needle = Case.hot("needle", 3_000_000_000L, true, AMPLE);
     haystack = Case.hot("haystack", 8_000_000_000L, false, AMPLE);
     assertThat(List.of(needle.status(), haystack.status())).containsExactly("held", "never_held");
+  }
+
+  /** A case that fails has not come to that. */
+  @AfterEach
+  void healWhatIsLeft() throws Exception {
+    for (var left : Map.copyOf(STRUCK).entrySet()) {
+      left.getValue().heal(left.getKey());
+    }
   }
 
   @AfterAll

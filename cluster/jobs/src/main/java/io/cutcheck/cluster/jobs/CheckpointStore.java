@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 /**
  * Stores the checkpoints from which a long search goes on after a crash or a preemption. They
  * belong to the run and not to one check, so the same query with a larger budget can use them too.
- * The last writer wins. {@link CheckpointSpace} bounds the room that they take.
+ * The furthest wins. {@link CheckpointSpace} bounds the room that they take.
  *
  * @param spaceBytes for the checkpoints of all ad-hoc queries, and as much for those of suites
  */
@@ -36,13 +36,20 @@ public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spac
   }
 
   /**
-   * The logs beside which the checkpoint goes, unless they have gone. It is refused if there is no
-   * room, so that none is written in vain.
+   * The logs beside which the checkpoint goes, unless they have gone or a further one is stored. It
+   * is refused if there is no room, so that none is written in vain.
    */
-  public record Place(CheckId job, String key, long bytes, CheckpointSpace space)
+  public record Place(
+      CheckId job, String key, long bytes, CheckpointSpace space, long steps, long unreadableSteps)
       implements Query<Optional<FileSlice>> {
     @Override
     public Optional<FileSlice> read(Rows rows) {
+      if (Checkpoints.CHECKPOINTS
+          .get(rows, job.runId(), key)
+          .filter(old -> old.isBeyond(steps, unreadableSteps))
+          .isPresent()) {
+        return Optional.empty();
+      }
       Optional<FileSlice> logs = RunTable.find(rows, job.run(), job.runId()).map(RunRow::logs);
       logs.ifPresent(_ -> space.toDrop(rows, job, key, bytes));
       return logs;
@@ -50,21 +57,26 @@ public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spac
   }
 
   @Override
-  public void save(CheckId job, String key, byte[] bytes) throws IOException, InterruptedException {
+  public boolean save(CheckId job, String key, long steps, long unreadableSteps, byte[] bytes)
+      throws IOException, InterruptedException {
     var space = new CheckpointSpace(spaceBytes.getAsLong(), store.scratch().freeBytes());
-    FileSlice logs = catalog.readRecent(new Place(job, key, bytes.length, space)).orElse(null);
+    FileSlice logs =
+        catalog
+            .readRecent(new Place(job, key, bytes.length, space, steps, unreadableSteps))
+            .orElse(null);
     if (logs == null) {
-      return;
+      return false;
     }
     StoredFile file = store.save(job.run(), logs, bytes);
     CrashPoint.CHECKPOINT_REPLICATED.reach();
     try {
-      catalog.execute(new SaveCheckpoint(job, key, file, space));
+      catalog.execute(new SaveCheckpoint(job, key, file, space, steps, unreadableSteps));
     } catch (Unavailable e) {
       store.discard(file);
       throw e;
     }
     CrashPoint.CHECKPOINT_RECORDED.reach();
+    return true;
   }
 
   @Override

@@ -21,7 +21,9 @@ final class SearchCheckpoints {
   private final CheckpointShelf checkpoints;
   private final QuestionContext context;
   private String key;
+  private long budget = Long.MAX_VALUE;
   private long savedSteps;
+  private long unreadableSteps;
 
   SearchCheckpoints(CheckpointShelf checkpoints, QuestionContext context, String key) {
     this.checkpoints = checkpoints;
@@ -30,22 +32,26 @@ final class SearchCheckpoints {
   }
 
   synchronized Optional<byte[]> load(long budget) {
+    this.budget = budget;
+    Optional<Checkpoint> found = furthestWithinBudget();
+    found.ifPresent(_ -> LOG.info("{} resumes a search at {} steps", context.job(), savedSteps));
+    return found.map(Checkpoint::state);
+  }
+
+  private Optional<Checkpoint> furthestWithinBudget() {
     Optional<Checkpoint> found = read();
     if (found.isPresent() && found.get().steps() > budget) {
       key += "-" + budget;
       found = read();
     }
-    found.ifPresent(
-        checkpoint -> {
-          savedSteps = checkpoint.steps();
-          LOG.info("{} resumes a search at {} steps", context.job(), savedSteps);
-        });
-    return found.map(Checkpoint::state);
+    found.ifPresent(checkpoint -> savedSteps = checkpoint.steps());
+    return found;
   }
 
   /** What was loaded is of no use, so the next checkpoint replaces it, however early that is. */
   synchronized void refuse() {
     LOG.warn("{} searches afresh: its checkpoint can't be read", context.job());
+    unreadableSteps = savedSteps;
     savedSteps = 0;
   }
 
@@ -57,7 +63,14 @@ final class SearchCheckpoints {
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + checkpoint.state().length);
     bytes.putLong(checkpoint.steps()).put(checkpoint.state());
     try {
-      checkpoints.save(context.job(), key, bytes.array());
+      if (!checkpoints.save(
+          context.job(), key, checkpoint.steps(), unreadableSteps, bytes.array())) {
+        // Another holder has come further, and may have a larger budget.
+        String shared = key;
+        furthestWithinBudget();
+        return !key.equals(shared) && save(checkpoint);
+      }
+      unreadableSteps = 0;
       savedSteps = checkpoint.steps();
       LOG.info("{} has saved a search at {} steps", context.job(), savedSteps);
       return true;

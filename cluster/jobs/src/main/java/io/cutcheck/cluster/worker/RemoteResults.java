@@ -38,8 +38,10 @@ record RemoteResults(NodeLink nodes, Passes passes) implements JobResults, Check
   }
 
   @Override
-  public void save(CheckId job, String key, byte[] bytes) throws IOException {
-    call(job, WorkApi.CHECKPOINT + key, bytes);
+  public boolean save(CheckId job, String key, long steps, long unreadableSteps, byte[] bytes)
+      throws IOException {
+    String query = "?steps=" + steps + "&unreadable=" + unreadableSteps;
+    return call(job, WorkApi.CHECKPOINT + key + query, bytes).length > 0;
   }
 
   @Override

@@ -59,6 +59,30 @@ class LeaseQueueTest {
   }
 
   @Test
+  void aSlowMachinesJobIsRepeatedOnlyUntilItsSearchAsksForHelpers() {
+    var queue = new LeaseQueue(0, () -> 1);
+    var id = new CheckId(1, "run", "suite@v1");
+    queue.add(
+        new Ticket(id, new JobClaim(JobOrigin.UPLOAD, "", 0, null, 0, 1), 1, 1, 1, List.of()));
+    var slow = new Capacity(Capacity.Kind.WORKER, 1, 1, true);
+    var quick = new Capacity(Capacity.Kind.WORKER, 1, 1, false);
+    var held = List.of(new HeldJob(id, 1, HeldJob.Phase.RUNNING, null));
+    queue.hear(new WorkCall("slow", 1, 1, 0, slow, held, SearchNeeds.NONE, 0, 0));
+    queue.hear(new WorkCall("quick", 1, 1, 0, quick, List.of(), SearchNeeds.NONE, 0, 0));
+    queue.assign();
+    Taker second = queue.takers().named("quick").orElseThrow();
+    assertThat(second.leases).containsOnlyKeys(id);
+
+    var wanted = List.of(new SearchNeeds.Wanted("search", id, "host", 4));
+    queue.hear(
+        new WorkCall("slow", 1, 2, 1, slow, held, new SearchNeeds(wanted, null, List.of()), 0, 0));
+    queue.assign();
+
+    assertThat(second.leases).isEmpty();
+    assertThat(second.ended).extracting(HeldJob::check).containsExactly(id);
+  }
+
+  @Test
   void theJobsOfABatchAreGrantedOldestFirst() {
     var queue = new LeaseQueue(0, () -> 1);
     var byAge = new ArrayList<Ticket>();

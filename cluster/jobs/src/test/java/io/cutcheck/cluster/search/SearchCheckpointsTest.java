@@ -28,18 +28,7 @@ class SearchCheckpointsTest {
   void aBudgetResumesOnlyWhatLiesWithinItAndLeavesALaterCheckpointAlone(@TempDir Path folder)
       throws Exception {
     try (var node = LoneNode.start(folder)) {
-      RunRow run = node.addRun("run", "logs");
-      var store = new CheckpointStore(node.catalog(), node.store(), () -> 0);
-      var context =
-          new QuestionContext(
-              new CheckId(run.id(), "run", "suite@v1"),
-              run,
-              Question.adHoc("possibly true"),
-              null,
-              SafePoint.ON_INTERRUPT,
-              _ -> {},
-              new AtomicBoolean());
-      Supplier<SearchCheckpoints> search = () -> new SearchCheckpoints(store, context, "key");
+      Supplier<SearchCheckpoints> search = searchesOn(node);
 
       SearchCheckpoints first = search.get();
       assertThat(first.load(1000)).isEmpty();
@@ -62,6 +51,29 @@ class SearchCheckpointsTest {
   }
 
   @Test
+  void aHolderThatIsBehindTakesNothingBackAndOneWithASmallerBudgetKeepsItsOwn(@TempDir Path folder)
+      throws Exception {
+    try (var node = LoneNode.start(folder)) {
+      Supplier<SearchCheckpoints> search = searchesOn(node);
+      SearchCheckpoints paused = search.get();
+      SearchCheckpoints smaller = search.get();
+      SearchCheckpoints ahead = search.get();
+      paused.load(1000);
+      smaller.load(300);
+      ahead.load(1000);
+
+      ahead.save(new Checkpoint(500, new byte[] {5}));
+      paused.save(new Checkpoint(100, new byte[] {1}));
+      smaller.save(new Checkpoint(200, new byte[] {2}));
+
+      assertThat(search.get().load(1000).orElseThrow()).containsExactly(5);
+      assertThat(search.get().load(300).orElseThrow()).containsExactly(2);
+      assertThat(paused.save(new Checkpoint(600, new byte[] {6}))).isTrue();
+      assertThat(search.get().load(1000).orElseThrow()).containsExactly(6);
+    }
+  }
+
+  @Test
   void thoseOfEndedJobsMakeWayAndThoseOfOpenOnesStayWithinTheSpace(@TempDir Path folder)
       throws Exception {
     try (var node = LoneNode.start(folder)) {
@@ -69,19 +81,19 @@ class SearchCheckpointsTest {
       var store = new CheckpointStore(node.catalog(), node.store(), () -> 2500);
       CheckId first = ask(node, "run");
 
-      store.save(first, "a", new byte[900]);
-      store.save(first, "a", new byte[1000]);
+      store.save(first, "a", 0, 0, new byte[900]);
+      store.save(first, "a", 0, 0, new byte[1000]);
       for (int i = 0; i < 5; i++) {
         store.save(
-            new CheckId(run, "run", CheckId.adHocName("ended")), "e" + i, new byte[1000 + i]);
+            new CheckId(run, "run", CheckId.adHocName("ended")), "e" + i, 0, 0, new byte[1000 + i]);
       }
       assertThat(keysOfQueries(node)).containsExactly("a", "e4");
       assertThat(store.load(first, "e3")).isEmpty();
 
-      store.save(first, "b", new byte[1100]);
-      assertThatThrownBy(() -> store.save(first, "c", new byte[1000]))
+      store.save(first, "b", 0, 0, new byte[1100]);
+      assertThatThrownBy(() -> store.save(first, "c", 0, 0, new byte[1000]))
           .hasMessageContaining("--query-space");
-      store.save(new CheckId(run, "run", "suite@v1"), "c", new byte[1000]);
+      store.save(new CheckId(run, "run", "suite@v1"), "c", 0, 0, new byte[1000]);
       assertThat(store.load(first, "a").orElseThrow()).hasSize(1000);
       assertThat(store.load(first, "e4")).isEmpty();
       assertThat(node.catalog().inspect(Recount::problems)).isEmpty();
@@ -97,7 +109,7 @@ class SearchCheckpointsTest {
         long run = node.addRun(name, "logs " + logs++).id();
         CheckId job = ask(node, name);
         assertThat(store.load(job, "key")).isEmpty();
-        store.save(job, "key", new byte[1000]);
+        store.save(job, "key", 0, 0, new byte[1000]);
         assertThat(keysOfQueries(node)).hasSize(1);
         assertThat(node.catalog().execute(new DeleteRun(node.rows().now(), name))).isTrue();
       }
@@ -112,5 +124,20 @@ class SearchCheckpointsTest {
   private static List<String> keysOfQueries(LoneNode node) {
     return node.catalog()
         .inspect(rows -> Checkpoints.oldestFirst(rows, true).map(saved -> saved.key()).toList());
+  }
+
+  private static Supplier<SearchCheckpoints> searchesOn(LoneNode node) throws Exception {
+    RunRow run = node.addRun("run", "logs");
+    var store = new CheckpointStore(node.catalog(), node.store(), () -> 0);
+    var context =
+        new QuestionContext(
+            new CheckId(run.id(), "run", "suite@v1"),
+            run,
+            Question.adHoc("possibly true"),
+            null,
+            SafePoint.ON_INTERRUPT,
+            _ -> {},
+            new AtomicBoolean());
+    return () -> new SearchCheckpoints(store, context, "key");
   }
 }

@@ -244,8 +244,15 @@ public final class WorkerRoutes {
 
   private void saveCheckpoint(HttpCall call, PassSigner.Scope scope)
       throws IOException, InterruptedException {
-    jobs.checkpoints().save(scope.job(), call.name("key"), body(call));
-    reply(call, Optional.empty());
+    boolean saved =
+        jobs.checkpoints()
+            .save(
+                scope.job(),
+                call.name("key"),
+                call.number("steps", 0),
+                call.number("unreadable", 0),
+                body(call));
+    reply(call, Optional.of(new byte[saved ? 1 : 0]));
   }
 
   private static byte[] body(HttpCall call) throws IOException {

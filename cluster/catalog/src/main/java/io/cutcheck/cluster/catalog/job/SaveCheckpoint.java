@@ -14,9 +14,17 @@ import io.cutcheck.cluster.catalog.run.RunTable;
 
 /**
  * Replaces a run's checkpoint of one search, and credits the job with progress. Of two, the one
- * that was stored later wins.
+ * that has come further wins, and of equals the one that was stored later.
+ *
+ * @param unreadableSteps those of a checkpoint that the search could not resume, or zero
  */
-public record SaveCheckpoint(CheckId job, String key, StoredFile file, CheckpointSpace space)
+public record SaveCheckpoint(
+    CheckId job,
+    String key,
+    StoredFile file,
+    CheckpointSpace space,
+    long steps,
+    long unreadableSteps)
     implements Command<Void> {
   @Override
   public Void apply(Transaction tx) {
@@ -32,14 +40,18 @@ public record SaveCheckpoint(CheckId job, String key, StoredFile file, Checkpoin
   private void save(Transaction tx, RunRow run) {
     if (Checkpoints.CHECKPOINTS
         .get(tx, run.id(), key)
-        .filter(old -> old.stamp() > file.stamp() || old.file().equals(file.whole()))
+        .filter(
+            old ->
+                old.isBeyond(steps, unreadableSteps)
+                    || old.steps() == steps && old.stamp() > file.stamp()
+                    || old.file().equals(file.whole()))
         .isPresent()) {
       return;
     }
     for (Checkpoint old : space.toDrop(tx, job, key, file.blob().bytes())) {
       Checkpoints.remove(tx, old.job().runId(), old.key());
     }
-    Checkpoints.put(tx, new Checkpoint(job, key, file.whole(), file.stamp()));
+    Checkpoints.put(tx, new Checkpoint(job, key, file.whole(), file.stamp(), steps));
     CheckTable.get(tx, job)
         .filter(check -> check.hasJob() && check.claim().attempts() > 1)
         .ifPresent(check -> CheckTable.put(tx, run, check.with(check.claim().afterProgress())));

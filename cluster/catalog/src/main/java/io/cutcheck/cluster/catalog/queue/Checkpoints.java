@@ -17,8 +17,14 @@ public final class Checkpoints {
   /**
    * @param job the one that saved it, in whose {@link CheckpointSpace} it counts
    * @param stamp the position at which it was stored
+   * @param steps how far the search had come. Zero if 4.0 has saved it
    */
-  public record Checkpoint(CheckId job, String key, FileSlice file, long stamp) {}
+  public record Checkpoint(CheckId job, String key, FileSlice file, long stamp, long steps) {
+    /** Whether it must stay, since the search of whoever offers another has not come as far. */
+    public boolean isBeyond(long offeredSteps, long unreadableSteps) {
+      return steps > offeredSteps && steps != unreadableSteps;
+    }
+  }
 
   /** By the run's id and the key. */
   public static final Table<Checkpoint> CHECKPOINTS = new Table<>("checkpoint", Checkpoint.class);
