@@ -118,6 +118,7 @@ class UnvalidatedMembersTest {
     var problems = JsonNodeFactory.instance.arrayNode().add(Rejections.problem("malformed", "bad"));
     played.catalog.execute(
         new Validate(
-            Validation.rejected(new CheckId(run.id(), run.name(), "s@v1"), problems, LIMITS)));
+            Validation.rejected(
+                new CheckId(run.id(), run.name(), "s@v1"), run.facts().tar(), problems, LIMITS)));
   }
 }

@@ -222,7 +222,9 @@ public final class JobDispatcher implements JobHolder {
 
   private Optional<JobRecord> recordOf(QueuedJob job) throws Unavailable {
     Optional<JobRecord> granted = job.justGranted();
-    return granted.isPresent() ? granted : JobRecord.recent(catalog, job.id()).filter(job::is);
+    Optional<JobRecord> record =
+        granted.isPresent() ? granted : JobRecord.recent(catalog, job.id()).filter(job::is);
+    return record.isEmpty() ? record : Optional.of(suites.withInputs(record.get()));
   }
 
   private synchronized boolean begin(QueuedJob job, Permit permit) {

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.JobRequest;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -23,8 +24,9 @@ import java.util.Optional;
  *
  * @param logs the file that has the run's logs, or null while they are lost
  * @param suiteId that of the suite's version, or zero for an ad-hoc query
+ * @param inputs null if a keeper of 4.0 has read the record
  */
-public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId) {
+public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId, JobInputs inputs) {
   /** Empty if there is no such check. */
   public record Read(CheckId id) implements Query<Optional<JobRecord>>, JobRequest {
     @Override
@@ -49,12 +51,22 @@ public record JobRecord(RunRow run, FileRow logs, CheckRow check, long suiteId) 
         run,
         run.isLost() ? null : FileTable.locate(rows, run.logs()).file(),
         check,
-        id.isAdHoc() ? 0 : SuiteTable.resolve(rows, id.name()).orElseThrow().id());
+        id.isAdHoc() ? 0 : SuiteTable.resolve(rows, id.name()).orElseThrow().id(),
+        JobInputs.of(rows, run, check));
   }
 
   /** As of the node's own position, which will do for whatever a compare-and-set guards. */
   public static Optional<JobRecord> recent(Catalog catalog, CheckId id) throws Unavailable {
     return catalog.readRecent(new Read(id));
+  }
+
+  public JobRecord with(JobInputs known) {
+    return new JobRecord(run, logs, check, suiteId, known);
+  }
+
+  /** False if they are a namesake's. Where the record does not say, the catalog decides. */
+  public boolean mayBeOf(JobInputs computedFrom) {
+    return inputs == null || inputs.equals(computedFrom);
   }
 
   public CheckId id() {

@@ -87,7 +87,8 @@ public final class ReportWriter {
               slice,
               entry.findings,
               entry.costs,
-              entry.validation));
+              entry.validation,
+              entry.job.inputs()));
     }
     try {
       return catalog.execute(new Publish(file, items)).stream()

@@ -58,9 +58,10 @@ public final class RunValidator {
                 isFinal
                     ? Validation.rejected(
                         job,
+                        run.facts().tar(),
                         problems(run.name(), e),
                         limits(limits(how.limits()).withMemoryBytes(most)))
-                    : Validation.underestimated(job),
+                    : Validation.underestimated(job, run.facts().tar()),
                 null);
           }
         });

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.JobRequest;
 import io.cutcheck.cluster.catalog.suite.SuiteRow;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -20,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** The parsed suites. A version never changes, and no other ever has its id. */
+/** The parsed suites, by the hashes of their texts, since ids and names recur after a restore. */
 public final class SuiteCache {
   /** In characters of written text. The heaviest suite fits. */
   private static final int CACHED_WEIGHT = 5 << 19;
@@ -34,8 +35,8 @@ public final class SuiteCache {
   private static final int HEAVY_FROM = CACHED_WEIGHT / 16;
   private static final long BYTES_A_WEIGHT = 20;
 
-  /** A version's id and exact name, or else zero and the text of an ad-hoc query. */
-  private record SuiteKey(long id, String name) {}
+  /** A version's id, exact name and hash, or else only the text of an ad-hoc query, as the name. */
+  private record SuiteKey(long id, String name, String hash) {}
 
   /** The version that an exact name is, or that a bare one means. */
   public record FindVersion(String name) implements Query<Optional<SuiteRow>> {
@@ -109,7 +110,7 @@ public final class SuiteCache {
   }
 
   public Suite of(SuiteRow version) throws Unavailable {
-    return parsed(new SuiteKey(version.id(), version.version())).suite();
+    return parsed(new SuiteKey(version.id(), version.version(), version.hash())).suite();
   }
 
   /** What a check asks. */
@@ -117,7 +118,7 @@ public final class SuiteCache {
     String name = check.id().name();
     return check.id().isSuite()
         ? suite(name).orElseThrow(() -> gone(name))
-        : cache.get(new SuiteKey(0, check.question()), key -> parse(key.name())).suite();
+        : cache.get(new SuiteKey(0, check.question(), null), key -> parse(key.name())).suite();
   }
 
   /** The same, with no call to the catalog once it is parsed. */
@@ -131,16 +132,32 @@ public final class SuiteCache {
   }
 
   private static SuiteKey keyOf(JobRecord job) {
-    return new SuiteKey(job.suiteId(), job.id().name());
+    return new SuiteKey(job.suiteId(), job.id().name(), job.inputs().questions());
+  }
+
+  /** The record, with the inputs that its result must name. */
+  JobRecord withInputs(JobRecord job) throws Unavailable {
+    if (job.inputs() != null) {
+      return job;
+    }
+    String text =
+        job.id().isAdHoc()
+            ? job.check().question()
+            : textOf(new SuiteKey(job.suiteId(), job.id().name(), null));
+    return job.with(new JobInputs(job.run().facts().tar(), SuiteRow.hashOf(text)));
+  }
+
+  private String textOf(SuiteKey key) throws Unavailable {
+    return catalog
+        .readRecent(new ReadText(key.id(), key.name()))
+        .filter(text -> key.hash() == null || key.hash().equals(SuiteRow.hashOf(text)))
+        .orElseThrow(() -> gone(key.name()));
   }
 
   private Parsed parsed(SuiteKey key) throws Unavailable {
     Parsed parsed = lentOut(key).orElseGet(() -> cache.getIfPresent(key));
     if (parsed == null) {
-      String text =
-          catalog
-              .readRecent(new ReadText(key.id(), key.name()))
-              .orElseThrow(() -> gone(key.name()));
+      String text = textOf(key);
       parsing.lock();
       try {
         parsed = lentOut(key).orElseGet(() -> cache.get(key, _ -> parse(text)));

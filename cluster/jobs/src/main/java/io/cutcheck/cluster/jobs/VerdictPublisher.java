@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.check.Findings;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.catalog.job.RaiseAlarm;
 import io.cutcheck.cluster.catalog.job.Validate;
@@ -105,7 +106,7 @@ public final class VerdictPublisher implements JobResults {
       if (validation != null) {
         catalog.execute(new Validate(validation));
       }
-      publish(before.id(), result);
+      publish(before.id(), before.inputs(), result);
     }
   }
 
@@ -116,14 +117,19 @@ public final class VerdictPublisher implements JobResults {
       deliver(job, result, validation);
     } else if (withNews(job.check(), result).orElse(null) instanceof Report news
         && !record(job, news, null)) {
-      publish(job.id(), result);
+      publish(job.id(), job.inputs(), result);
     }
   }
 
-  /** Adds the report's final verdicts to the check, unless its run has gone. */
-  void publish(CheckId id, Report result) throws IOException, InterruptedException {
+  /** Adds the report's final verdicts to the check, unless it has gone or has other inputs. */
+  void publish(CheckId id, JobInputs inputs, Report result)
+      throws IOException, InterruptedException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      JobRecord job = JobRecord.recent(catalog, id).orElse(null);
+      JobRecord job =
+          JobRecord.recent(catalog, id)
+              .filter(it -> it.mayBeOf(inputs))
+              .map(it -> it.with(inputs))
+              .orElse(null);
       Report report = job == null ? null : withNews(job.check(), result).orElse(null);
       if (report == null || record(job, report, null)) {
         return;

@@ -34,7 +34,7 @@ record RemoteResults(NodeLink nodes, Passes passes) implements JobResults, Check
     call(
         before.id(),
         WorkApi.REPORT,
-        CatalogCodec.write(new WorkApi.Result(result.toBytes(), validation)));
+        CatalogCodec.write(new WorkApi.Result(before.inputs(), result.toBytes(), validation)));
   }
 
   @Override

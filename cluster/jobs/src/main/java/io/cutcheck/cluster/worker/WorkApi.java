@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.worker;
 
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.queue.Grant;
 import java.net.URI;
@@ -42,5 +43,11 @@ public final class WorkApi {
   /**
    * @param validation or null
    */
-  public record Result(byte[] report, Validation validation) {}
+  public record Result(JobInputs inputs, byte[] report, Validation validation) {
+    public Result {
+      if (inputs == null) {
+        throw new IllegalArgumentException("a result must name its logs and questions");
+      }
+    }
+  }
 }

@@ -54,9 +54,11 @@ class RunValidatorTest {
     RunRow run = store(LARGE);
 
     assertThat(read(run, overSlack * 2 / 3, NODE_BYTES).isValid()).isTrue();
-    assertThat(read(run, 1, NODE_BYTES)).isEqualTo(Validation.underestimated(job(run)));
+    assertThat(read(run, 1, NODE_BYTES))
+        .isEqualTo(Validation.underestimated(job(run), run.facts().tar()));
     // The permit of a job with this guess leaves room for others, which may have filled the heap.
-    assertThat(read(run, counted / 4, counted / 2)).isEqualTo(Validation.underestimated(job(run)));
+    assertThat(read(run, counted / 4, counted / 2))
+        .isEqualTo(Validation.underestimated(job(run), run.facts().tar()));
     Validation alone = read(run, counted / 2, counted / 2);
     assertThat(Validation.lacksMemory(alone.problems())).isTrue();
     assertThat(alone.limits().memoryBytes()).isEqualTo(counted / 2);

@@ -150,6 +150,29 @@ class SuiteCacheTest {
         .isEqualTo("after");
   }
 
+  @Test
+  void aMachineThatOutlivesItsClusterAsksTheNewClustersQuestions() throws Unavailable {
+    var former = new MemoryCatalog();
+    var present = new MemoryCatalog();
+    JobRecord old = jobIn(former, "[before]\nquery = 'possibly true'");
+    JobRecord fresh = jobIn(present, "[after]\nquery = 'possibly false'");
+    assertThat(List.of(fresh.id(), fresh.suiteId())).isEqualTo(List.of(old.id(), old.suiteId()));
+    var suites = new SuiteCache(present);
+
+    assertThatThrownBy(() -> suites.of(old)).isInstanceOf(Unavailable.class);
+    assertThat(suites.of(fresh).questions().getFirst().name()).isEqualTo("after");
+    assertThatThrownBy(() -> suites.of(old)).isInstanceOf(Unavailable.class);
+    assertThat(suites.withInputs(fresh.with(null))).isEqualTo(fresh);
+  }
+
+  private static JobRecord jobIn(MemoryCatalog catalog, String suite) throws Unavailable {
+    put(catalog, "nightly", suite);
+    var rows = new RowFixtures(catalog);
+    rows.addRun("run", List.of("a"));
+    CheckId id = rows.assign("run", "nightly", JobClaim.of(JobOrigin.UPLOAD));
+    return JobRecord.recent(catalog, id).orElseThrow();
+  }
+
   private static void put(MemoryCatalog catalog, String name, String text) throws Unavailable {
     new RowFixtures(catalog).addSuite(name, text, 1);
   }

@@ -13,10 +13,15 @@ import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.file.StoredFile;
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.catalog.repair.LostFiles;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.gate.batch.ResultLetters;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Question;
@@ -27,11 +32,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A verdict is written once, whoever finishes when. */
 class VerdictPublisherTest {
@@ -62,11 +70,11 @@ class VerdictPublisherTest {
 
   @Test
   void partialResultsAddUpAndALateOneTakesNothingBack() throws Exception {
-    publisher.publish(id, report(held(1), RUNNING));
+    publish(report(held(1), RUNNING));
     assertThat(check().claim().attempts()).isEqualTo(1);
     assertThat(node.rows().jobs()).hasSize(1);
-    publisher.publish(id, report(RUNNING, NEVER));
-    publisher.publish(id, report(held(1), RUNNING));
+    publish(report(RUNNING, NEVER));
+    publish(report(held(1), RUNNING));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
     assertThat(node.rows().jobs()).isEmpty();
     assertThat(alarms()).isEmpty();
@@ -77,53 +85,53 @@ class VerdictPublisherTest {
     JobClaim fresh = check().claim();
     update(check().with(fresh.withAttempts(2, "once before")));
     Report failed = report(NEVER, new Outcome.Failed("twice"));
-    publisher.publish(id, failed);
+    publish(failed);
     assertThat(check().statuses()).isEqualTo("nf");
     assertThat(check().hasJob()).isFalse();
 
     update(check().with(check().results().reopened()).with(fresh));
-    publisher.publish(id, failed);
+    publish(failed);
     assertThat(stored()).isEqualTo(report(NEVER, RUNNING));
     assertThat(check().hasJob()).isTrue();
 
-    publisher.publish(id, report(RUNNING, NEVER));
+    publish(report(RUNNING, NEVER));
     assertThat(stored()).isEqualTo(report(NEVER, NEVER));
   }
 
   @Test
   void aSecondResultThatDiffersRaisesAnAlarmAndReplacesNothing() throws Exception {
-    publisher.publish(id, report(held(1), NEVER));
-    publisher.publish(id, report(held(2), NEVER));
+    publish(report(held(1), NEVER));
+    publish(report(held(2), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
     assertThat(alarms()).singleElement().asString().contains("run,suite");
   }
 
   @Test
   void aLostReportIsReplacedOnlyByOneWithItsStatuses() throws Exception {
-    publisher.publish(id, report(held(1), NEVER));
+    publish(report(held(1), NEVER));
     loseReport();
-    publisher.publish(id, report(held(1), RUNNING));
-    publisher.publish(id, report(NEVER, NEVER));
+    publish(report(held(1), RUNNING));
+    publish(report(NEVER, NEVER));
     assertThat(check().report()).isNull();
     assertThat(alarms()).hasSize(1);
-    publisher.publish(id, report(held(1), NEVER));
+    publish(report(held(1), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
   }
 
   @Test
   void anEarlierEnginesLostReportComesBackWithItsStatuses() throws Exception {
     setStatuses("inaxNr");
-    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, RUNNING, RUNNING));
+    publish(report(held(1), OPEN, OPEN, NEVER, RUNNING, RUNNING));
     assertThat(check().report()).isNull();
-    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
-    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    publish(report(held(1), OPEN, OPEN, NEVER, NEVER, RUNNING));
+    publish(report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
     assertThat(ResultLetters.of(stored(), "")).isEqualTo("inaxNh");
     assertThat(check().results().partlyConfirmed()).containsExactly(1, 2);
     assertThat(check().isFinal()).isTrue();
 
     Report first = stored();
     loseReport();
-    publisher.publish(id, report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
+    publish(report(held(1), OPEN, OPEN, NEVER, NEVER, held(1)));
     assertThat(stored()).isEqualTo(first);
     assertThat(alarms()).isEmpty();
   }
@@ -131,12 +139,12 @@ class VerdictPublisherTest {
   @Test
   void aLostReportWaitsWhileItsWitnessesAreLookedFor() throws Exception {
     setStatuses("hn");
-    publisher.publish(id, report(RUNNING, NEVER));
+    publish(report(RUNNING, NEVER));
     assertThat(check().report()).isNull();
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().hasJob()).isTrue();
 
-    publisher.publish(id, report(held(1), NEVER));
+    publish(report(held(1), NEVER));
     assertThat(stored()).isEqualTo(report(held(1), NEVER));
     assertThat(check().statuses()).isEqualTo("hn");
     assertThat(check().isFinal()).isTrue();
@@ -146,9 +154,9 @@ class VerdictPublisherTest {
   @Test
   void aWitnessThatIsNotFoundAgainHoldsUpNoOtherQuestion() throws Exception {
     setStatuses("Hnr");
-    publisher.publish(id, report(OPEN, NEVER, RUNNING));
+    publish(report(OPEN, NEVER, RUNNING));
     assertThat(check().hasJob()).isTrue();
-    publisher.publish(id, report(RUNNING, RUNNING, held(1)));
+    publish(report(RUNNING, RUNNING, held(1)));
 
     assertThat(check().statuses()).isEqualTo("Hnh");
     assertThat(check().isFinal()).isTrue();
@@ -157,7 +165,7 @@ class VerdictPublisherTest {
     assertThat(stored().verdicts().getFirst().outcome().toString()).contains("it was held");
 
     loseReport();
-    publisher.publish(id, report(held(2), NEVER, held(1)));
+    publish(report(held(2), NEVER, held(1)));
     assertThat(ResultLetters.of(stored(), "")).isEqualTo("Hnh");
     assertThat(alarms()).isEmpty();
   }
@@ -165,7 +173,7 @@ class VerdictPublisherTest {
   @Test
   void aContradictionOfAnEarlierEngineIsStillAnAlarm() throws Exception {
     setStatuses("n");
-    publisher.publish(id, report(held(1)));
+    publish(report(held(1)));
     assertThat(check().report()).isNull();
     assertThat(alarms()).hasSize(1);
   }
@@ -173,9 +181,9 @@ class VerdictPublisherTest {
   @Test
   void thisEngineMustDecideAgainWhatItDecided() throws Exception {
     setStatuses("r");
-    publisher.publish(id, report(NEVER));
+    publish(report(NEVER));
     loseReport();
-    publisher.publish(id, report(OPEN));
+    publish(report(OPEN));
     assertThat(check().report()).isNull();
     assertThat(alarms()).hasSize(1);
   }
@@ -184,9 +192,9 @@ class VerdictPublisherTest {
   void aLostPeakDoesNotComeBackWithAnotherValue() throws Exception {
     setStatuses("r");
     var cut = Outcome.Witness.of(List.of("n1"), new int[1]);
-    publisher.publish(id, report(new Outcome.Measured("linear", 1, cut)));
+    publish(report(new Outcome.Measured("linear", 1, cut)));
     loseReport();
-    publisher.publish(id, report(new Outcome.Measured("linear", 2, cut)));
+    publish(report(new Outcome.Measured("linear", 2, cut)));
     assertThat(check().report()).isNull();
     assertThat(alarms()).hasSize(1);
   }
@@ -199,7 +207,7 @@ class VerdictPublisherTest {
     Findings found = Findings.none(2).with(Results.running(2).withStatuses("hr"));
     catalog.execute(
         new Publish(file, List.of(new Publish.Item(id, null, file.whole(), found, List.of()))));
-    publisher.publish(id, report(held(2), NEVER));
+    publish(report(held(2), NEVER));
     assertThat(stored().engine()).isEqualTo("1.0+" + Report.ENGINE);
     assertThat(stored().verdicts()).isEqualTo(report(held(1), NEVER).verdicts());
     assertThat(alarms()).isEmpty();
@@ -218,7 +226,7 @@ class VerdictPublisherTest {
             .verdicts()
             .get(1)
             .withDetail("certified", json -> json.writeString("confirmed in part: out of steps"));
-    publisher.publish(id, plain.withVerdicts(List.of(whole, part)));
+    publish(plain.withVerdicts(List.of(whole, part)));
 
     assertThat(check().results().partlyConfirmed()).containsExactly(1);
   }
@@ -226,29 +234,73 @@ class VerdictPublisherTest {
   @Test
   void aResultForEarlierLogsOfThatNameIsDropped() throws Exception {
     CheckId earlier = id;
+    JobInputs inputs = job().inputs();
     catalog.execute(new DeleteRun(node.rows().now(), "run"));
     node.addRun("run", "later logs");
     id = node.rows().assign("run", "suite", JobClaim.of(JobOrigin.UPLOAD));
 
-    publisher.publish(earlier, report(NEVER, NEVER));
+    publisher.publish(earlier, inputs, report(NEVER, NEVER));
 
     assertThat(check().statuses()).isEqualTo("rr");
     assertThat(check().hasJob()).isTrue();
   }
 
+  /** As after a restore, which gives the same ids and names out again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResultCountsOnlyForItsOwnLogsAndQuestions(boolean otherLogs) throws Exception {
+    JobInputs own = job().inputs();
+    JobRecord former =
+        job()
+            .with(
+                otherLogs
+                    ? new JobInputs(Sha256.of(new byte[1]), own.questions())
+                    : new JobInputs(own.tar(), SuiteRow.hashOf("another text")));
+
+    publisher.deliver(former, report(NEVER, NEVER), null);
+    assertThat(check().statuses()).isEqualTo("rr");
+
+    publisher.deliver(job(), report(held(1), NEVER), null);
+    publisher.deliver(former, report(NEVER, NEVER), null);
+    assertThat(check().statuses()).isEqualTo("hn");
+    assertThat(alarms()).isEmpty();
+  }
+
+  @Test
+  void aSuiteThatWasStoredWithoutItsHashGetsItWithTheFirstResult() throws Exception {
+    SuiteRow row = catalog.inspect(rows -> SuiteTable.resolve(rows, "suite")).orElseThrow();
+    JobInputs inputs = job().inputs();
+    catalog.commit(
+        tx -> {
+          SuiteTable.VERSIONS.put(
+              tx,
+              new SuiteRow(row.version(), row.id(), 2, null),
+              "suite",
+              SuiteVersion.parse(row.version()).orElseThrow().label());
+          return null;
+        });
+    assertThat(job().inputs()).isEqualTo(inputs);
+
+    publish(report(NEVER, NEVER));
+
+    assertThat(check().statuses()).isEqualTo("nn");
+    assertThat(catalog.<Optional<SuiteRow>>inspect(rows -> SuiteTable.resolve(rows, "suite")))
+        .contains(row);
+  }
+
   @Test
   void aResultThatComesAfterACancellationIsDropped() throws Exception {
-    publisher.publish(id, report(held(1), RUNNING));
+    publish(report(held(1), RUNNING));
     catalog.execute(new CancelCheck(node.rows().now(), "run", "suite"));
 
-    publisher.publish(id, report(held(1), NEVER));
+    publish(report(held(1), NEVER));
 
     assertThat(check().statuses()).isEqualTo("hc");
   }
 
   @Test
   void whatTheRowKeepsOfAVerdictOutlivesItsReport() throws Exception {
-    publisher.publish(id, report(held(7), NEVER));
+    publish(report(held(7), NEVER));
     Findings first = check().findings();
     assertThat(first.witnesses()).containsOnlyKeys(0);
     assertThat(first.failures()).extracting(Failure::question).containsExactly(0);
@@ -257,11 +309,19 @@ class VerdictPublisherTest {
         check()
             .with(null, new Findings(first.results(), first.failures(), "1.0", first.witnesses())));
 
-    publisher.publish(id, report(held(8), NEVER));
+    publish(report(held(8), NEVER));
 
     assertThat(check().isFinal()).isTrue();
     assertThat(check().findings().failures()).isEqualTo(first.failures());
     assertThat(check().findings().witnesses()).isEqualTo(first.witnesses());
+  }
+
+  private void publish(Report result) throws Exception {
+    publisher.publish(id, job().inputs(), result);
+  }
+
+  private JobRecord job() throws IOException {
+    return JobRecord.recent(catalog, id).orElseThrow();
   }
 
   private void setStatuses(String letters) {

@@ -197,14 +197,17 @@ public final class WorkerRoutes {
       throws IOException, InterruptedException {
     WorkApi.Result result = CatalogCodec.MAPPER.readValue(body(call), WorkApi.Result.class);
     Report report = Report.parse(result.report());
-    if (JobRecord.recent(catalog, scope.job()).orElse(null) instanceof JobRecord job) {
+    if (JobRecord.recent(catalog, scope.job())
+            .filter(it -> it.mayBeOf(result.inputs()))
+            .orElse(null)
+        instanceof JobRecord job) {
       if (!report.run().equals(job.run().name())
           || !Report.ENGINE.equals(report.engine())
           || report.verdicts().size() != job.check().statuses().length()
           || result.validation() != null && !scope.job().equals(result.validation().job())) {
         throw new IllegalArgumentException("the report is not of " + scope.job());
       }
-      jobs.verdicts().deliverTo(job, report, result.validation());
+      jobs.verdicts().deliverTo(job.with(result.inputs()), report, result.validation());
     }
     reply(call, Optional.empty());
   }

@@ -11,6 +11,7 @@ import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.cluster.Tick;
+import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.catalog.job.Validate;
 import io.cutcheck.cluster.catalog.job.Validation;
@@ -24,6 +25,7 @@ import io.cutcheck.cluster.catalog.lookup.RunFilter;
 import io.cutcheck.cluster.catalog.lookup.SameRun;
 import io.cutcheck.cluster.catalog.node.Leave;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
+import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RejectedRuns;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -134,7 +136,8 @@ class UnvalidatedRunsTest {
     Publish.Item item = publish.reports().getFirst();
     Validation found = validation(client.stored("r").orElseThrow()).validation();
     var both =
-        new Publish.Item(item.check(), null, item.report(), item.findings(), List.of(), found);
+        new Publish.Item(
+            item.check(), null, item.report(), item.findings(), List.of(), found, null);
     assertThat(client.run(new Publish(publish.file(), List.of(both))))
         .containsExactly(Publish.Outcome.RECORDED);
     assertThat(client.stored("r").orElseThrow().isValidated()).isTrue();
@@ -222,13 +225,50 @@ class UnvalidatedRunsTest {
     client.run(new Leave("n2", 1));
     send("r", "logs", "b", SUITE, null);
     CheckId job = client.checks().getFirst().id();
-    client.run(new Validate(Validation.rejected(job, NO_MEMORY, Client.LIMITS)));
+    client.run(
+        new Validate(Validation.rejected(job, Client.blob("logs"), NO_MEMORY, Client.LIMITS)));
     RunFacts facts = client.stored("r").orElseThrow().facts();
     assertThat(facts.leastMemoryBytes()).isEqualTo(1001);
     assertThat(facts.unvalidated().limits()).isEqualTo(large);
 
-    client.run(new Validate(Validation.rejected(job, NO_MEMORY, large)));
+    client.run(new Validate(Validation.rejected(job, Client.blob("logs"), NO_MEMORY, large)));
     assertThat(rejections("b")).containsExactly("r");
+  }
+
+  /** As after a restore, which gives the same ids out again. */
+  @Test
+  void whatWasFoundOfANamesakeNeitherRejectsARunNorDecidesItsCheck() {
+    send("r", "logs", "b", SUITE, null);
+    CheckId job = client.checks().getFirst().id();
+    var rejection =
+        new Validate(Validation.rejected(job, Client.blob(BAD), MALFORMED, Client.LIMITS));
+    client.run(rejection);
+    assertThat(rejections("b")).isEmpty();
+    read("r");
+    client.run(rejection);
+    assertThat(client.alarms()).isEmpty();
+
+    JobInputs own =
+        client.catalog.inspect(
+            rows ->
+                JobInputs.of(
+                    rows,
+                    RunTable.RUNS.get(rows, "r").orElseThrow(),
+                    CheckTable.get(rows, job).orElseThrow()));
+    assertThat(publish(new JobInputs(Client.blob(BAD), own.questions())))
+        .containsExactly(Publish.Outcome.NOT_NEEDED);
+    assertThat(publish(new JobInputs(own.tar(), "another text's")))
+        .containsExactly(Publish.Outcome.NOT_NEEDED);
+    assertThat(publish(own)).containsExactly(Publish.Outcome.RECORDED);
+  }
+
+  private List<Publish.Outcome> publish(JobInputs inputs) {
+    Publish publish = client.publish(client.checks().getFirst(), "nn");
+    Publish.Item item = publish.reports().getFirst();
+    var named =
+        new Publish.Item(
+            item.check(), null, item.report(), item.findings(), List.of(), null, inputs);
+    return client.run(new Publish(publish.file(), List.of(named)));
   }
 
   @Test
@@ -237,7 +277,8 @@ class UnvalidatedRunsTest {
     read("r");
     client.run(
         new Validate(
-            Validation.rejected(client.checks().getFirst().id(), MALFORMED, Client.LIMITS)));
+            Validation.rejected(
+                client.checks().getFirst().id(), Client.blob("logs"), MALFORMED, Client.LIMITS)));
     assertThat(client.alarms()).hasSize(1);
   }
 
@@ -344,7 +385,7 @@ class UnvalidatedRunsTest {
     Blob tar = run.facts().tar();
     return new Validate(
         tar.equals(Client.blob(BAD))
-            ? Validation.rejected(job, MALFORMED, Client.LIMITS)
+            ? Validation.rejected(job, tar, MALFORMED, Client.LIMITS)
             : Validation.valid(job, new RunFacts(tar, 1, 1, 1, true), tar.hash()));
   }
 

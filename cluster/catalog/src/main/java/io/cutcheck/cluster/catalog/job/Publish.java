@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.file.StoredFile;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.List;
 import java.util.Objects;
 
@@ -28,6 +29,7 @@ public record Publish(StoredFile file, List<Item> reports)
    * @param basedOn the check's report with which the node has merged its verdicts, or null
    * @param millis what each verdict took; empty if that is not known
    * @param validation that of the run, unless it is known to be recorded; else null
+   * @param inputs what the verdicts were computed from. A node of 4.0 does not say
    */
   public record Item(
       CheckId check,
@@ -35,10 +37,11 @@ public record Publish(StoredFile file, List<Item> reports)
       FileSlice report,
       Findings findings,
       List<Long> millis,
-      Validation validation) {
+      Validation validation,
+      JobInputs inputs) {
     public Item(
         CheckId check, FileSlice basedOn, FileSlice report, Findings findings, List<Long> millis) {
-      this(check, basedOn, report, findings, millis, null);
+      this(check, basedOn, report, findings, millis, null, null);
     }
   }
 
@@ -47,7 +50,7 @@ public record Publish(StoredFile file, List<Item> reports)
     RECORDED,
     /** The check has another report by now. The node reads it, and merges again. */
     STALE,
-    /** The run has gone or is not validated, or the check has no job left. */
+    /** The run has gone or is not validated, or the check has no job left, or other inputs. */
     NOT_NEEDED,
     /** It would change a final status. That stands, and the alarm is raised. */
     CONTRADICTS
@@ -81,6 +84,12 @@ public record Publish(StoredFile file, List<Item> reports)
     if (!run.isValidated()) {
       return Outcome
           .NOT_NEEDED; // So no batch can pass with it: a pass needs each member's verdicts.
+    }
+    if (item.check.isSuite()) {
+      SuiteTable.completeRow(tx, item.check.name());
+    }
+    if (item.inputs != null && !item.inputs.equals(JobInputs.of(tx, run, old))) {
+      return Outcome.NOT_NEEDED;
     }
     if (!Objects.equals(item.basedOn, old.report())) {
       return Outcome.STALE;

@@ -38,7 +38,7 @@ public record Validate(Validation validation) implements Command<Void>, JobReque
   @Override
   public Void apply(Transaction tx) {
     RunRow run = RunTable.find(tx, job().run(), job().runId()).orElse(null);
-    if (run == null || run.isLost()) {
+    if (run == null || run.isLost() || !validation.isOf(run)) {
       return null;
     }
     JsonNode problems = validation.problems();

@@ -4,30 +4,38 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.common.Blob;
 
 /**
  * What the first reading of a run's logs has shown. With neither facts nor problems, they need more
  * memory than was guessed.
  *
  * @param job that which has read them
+ * @param tar that of the logs which it has read. A node of 4.0 says it only in the facts
  * @param facts null unless they are valid
  * @param digest that of valid logs, if it was wanted
  * @param problems the contract's list, or null
  * @param limits those within which the problems were found
  */
 public record Validation(
-    CheckId job, RunFacts facts, String digest, JsonNode problems, NodeLimits limits) {
+    CheckId job, Blob tar, RunFacts facts, String digest, JsonNode problems, NodeLimits limits) {
 
   public static Validation valid(CheckId job, RunFacts facts, String digest) {
-    return new Validation(job, facts, digest, null, null);
+    return new Validation(job, facts.tar(), facts, digest, null, null);
   }
 
-  public static Validation rejected(CheckId job, JsonNode problems, NodeLimits limits) {
-    return new Validation(job, null, null, problems, limits);
+  public static Validation rejected(CheckId job, Blob tar, JsonNode problems, NodeLimits limits) {
+    return new Validation(job, tar, null, null, problems, limits);
   }
 
-  public static Validation underestimated(CheckId job) {
-    return new Validation(job, null, null, null, null);
+  public static Validation underestimated(CheckId job, Blob tar) {
+    return new Validation(job, tar, null, null, null, null);
+  }
+
+  /** A namesake in a cluster that was restored or founded anew may have the same id. */
+  boolean isOf(RunRow run) {
+    return tar == null || tar.equals(run.facts().tar());
   }
 
   public boolean isValid() {

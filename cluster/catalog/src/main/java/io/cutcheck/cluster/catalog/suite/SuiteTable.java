@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Setting;
 import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The versions, which stay for good since reports refer to them, and the bare names' meanings. */
@@ -54,6 +55,22 @@ public final class SuiteTable {
     return TEXTS.get(rows, exactName);
   }
 
+  public static String textHash(Rows rows, String exactName) {
+    return Objects.requireNonNullElseGet(
+        resolve(rows, exactName).orElseThrow().hash(),
+        () -> SuiteRow.hashOf(text(rows, exactName).orElseThrow()));
+  }
+
+  /** Gives an earlier release's row its hash, so that not every job reads the text for it. */
+  public static void completeRow(Transaction tx, String exactName) {
+    SuiteRow old = resolve(tx, exactName).orElseThrow();
+    if (old.hash() == null) {
+      SuiteVersion version = SuiteVersion.parse(exactName).orElseThrow();
+      var row = new SuiteRow(old.version(), old.id(), old.questions(), textHash(tx, exactName));
+      VERSIONS.put(tx, row, version.suite(), version.label());
+    }
+  }
+
   /** The name by which clients know a version: bare while the suite has never been edited. */
   public static String displayName(Rows rows, String exactName) {
     SuiteVersion version = SuiteVersion.parse(exactName).orElseThrow();
@@ -63,7 +80,8 @@ public final class SuiteTable {
 
   /** Adds a version that is not there yet. It gives no bare name a meaning. */
   public static void add(Transaction tx, SuiteVersion version, String text, int questions) {
-    var row = new SuiteRow(version.exactName(), ClusterState.newId(tx), questions);
+    var row =
+        new SuiteRow(version.exactName(), ClusterState.newId(tx), questions, SuiteRow.hashOf(text));
     VERSIONS.put(tx, row, version.suite(), version.label());
     TEXTS.put(tx, text, row.version());
     BYTES.add(tx, text.getBytes(UTF_8).length + ROW_BYTES);
