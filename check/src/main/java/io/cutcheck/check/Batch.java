@@ -6,6 +6,7 @@ import io.cutcheck.query.Report;
 import io.cutcheck.query.RunResult;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
+import io.cutcheck.trace.Fault;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -139,11 +140,7 @@ public record Batch(
       return result.resultNow() instanceof Report report
           && report.verdicts().stream().anyMatch(verdict -> verdict.status() == Status.FAILED);
     }
-    Throwable failure = result.state() == Future.State.FAILED ? result.exceptionNow() : null;
-    while (failure != null && !(failure instanceof OutOfMemoryError)) {
-      failure = failure.getCause();
-    }
-    return failure != null;
+    return result.state() == Future.State.FAILED && Fault.of(result.exceptionNow()).isOfMemory();
   }
 
   private static Future<RunResult> awaited(Future<RunResult> result) throws InterruptedException {

@@ -1,10 +1,10 @@
 package io.cutcheck.cli;
 
+import io.cutcheck.trace.Fault;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.ZstdLibrary;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
@@ -20,9 +20,16 @@ public final class FailureReporter {
 
   /** {@code subject} starts the message: the program's name, or the run that it failed on. */
   public static ExitCode describe(String subject, Throwable failure, PrintWriter err) {
-    switch (failure) {
-      case ExecutionException _, CompletionException _, UncheckedIOException _
-          when failure.getCause() != null -> {
+    Fault fault = Fault.of(failure);
+    if (fault.isOfMemory()) {
+      err.printf(
+          "%s: out of memory in a heap of %d MiB, so there is no verdict;"
+              + " give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g%n",
+          subject, Runtime.getRuntime().maxMemory() >> 20);
+      return ExitCode.FAILED;
+    }
+    switch (failure instanceof UsageError ? failure : fault.cause()) {
+      case ExecutionException _, CompletionException _ when failure.getCause() != null -> {
         return describe(subject, failure.getCause(), err);
       }
       case UsageError usage -> {
@@ -45,11 +52,6 @@ public final class FailureReporter {
           err.println(subject + ": " + (io.getMessage() == null ? io : io.getMessage()));
       case LinkageError error when ZstdLibrary.isCauseOf(error) ->
           err.println(subject + ": " + ZstdLibrary.advice(error));
-      case OutOfMemoryError _ ->
-          err.printf(
-              "%s: out of memory in a heap of %d MiB, so there is no verdict;"
-                  + " give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g%n",
-              subject, Runtime.getRuntime().maxMemory() >> 20);
       default -> {
         err.println(subject + ": INTERNAL ERROR. This is a bug in cutcheck; please report it.");
         failure.printStackTrace(err);

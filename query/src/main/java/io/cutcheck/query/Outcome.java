@@ -1,6 +1,7 @@
 package io.cutcheck.query;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutcheck.trace.Fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -80,10 +81,13 @@ public sealed interface Outcome {
     private static final int LONGEST_MESSAGE = 1_000;
 
     public static Failed of(Throwable problem) {
+      Fault fault = Fault.of(problem);
       String message =
-          problem instanceof OutOfMemoryError
-              ? "out of memory; give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g"
-              : "internal error: " + problem;
+          switch (fault.kind()) {
+            case MEMORY -> "out of memory; give it more, as in CUTCHECK_JAVA_OPTS=-Xmx4g";
+            case DISK -> "a file could not be read or written: " + fault.cause();
+            case INPUT, BUG -> "internal error: " + problem;
+          };
       return new Failed(Surrogates.shorten(message, LONGEST_MESSAGE));
     }
   }

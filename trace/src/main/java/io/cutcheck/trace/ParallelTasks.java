@@ -3,28 +3,27 @@ package io.cutcheck.trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Runs independent tasks on so many threads, the caller's among them. */
 public record ParallelTasks(int threads) {
   /**
    * Starts the tasks in order, and returns when all have ended. After one throws, no more are
-   * started, and the caller gets that exception.
+   * started, and the caller gets that exception. If any lacked memory, which can make the others
+   * fail in any way, it gets a plain {@link OutOfMemoryError}.
    */
   public void run(List<Runnable> tasks) {
     var next = new AtomicInteger();
-    var failure = new AtomicReference<Throwable>();
-    failure.compareAndSet(
-        null, null); // The first call allocates, so it is made while there is room.
+    // Made beforehand, since the heap may be full when they are needed.
+    var failures = new Throwable[Math.max(threads, 1) + 1];
+    var failed = new AtomicInteger();
     Runnable worker =
         () -> {
           try {
-            for (int task;
-                failure.get() == null && (task = next.getAndIncrement()) < tasks.size(); ) {
+            for (int task; failed.get() == 0 && (task = next.getAndIncrement()) < tasks.size(); ) {
               tasks.get(task).run();
             }
           } catch (RuntimeException | Error e) {
-            failure.compareAndSet(null, e);
+            failures[failed.getAndIncrement()] = e;
           }
         };
     var started = new ArrayList<Thread>(threads);
@@ -34,16 +33,24 @@ public record ParallelTasks(int threads) {
       }
     } catch (OutOfMemoryError e) {
       // Those already started must end first, or they would keep the heap full.
-      failure.compareAndSet(null, e);
+      failures[failed.getAndIncrement()] = e;
     }
     worker.run();
     // Neither a method reference nor an iterator: both allocate, and the heap may be full.
     for (int i = 0; i < started.size(); i++) {
       join(started.get(i));
     }
-    if (failure.get() instanceof Error error) {
+    for (int i = 0; i < failed.get(); i++) {
+      Fault fault = Fault.of(failures[i]);
+      if (fault.isOfMemory()) {
+        throw fault.cause() instanceof OutOfMemoryError it
+            ? it
+            : new OutOfMemoryError(fault.cause().toString());
+      }
+    }
+    if (failures[0] instanceof Error error) {
       throw error;
-    } else if (failure.get() instanceof RuntimeException exception) {
+    } else if (failures[0] instanceof RuntimeException exception) {
       throw exception;
     }
   }

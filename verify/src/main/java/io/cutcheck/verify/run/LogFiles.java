@@ -9,10 +9,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStream;
+import io.cutcheck.trace.Fault;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +73,28 @@ final class LogFiles {
     @Override
     public void close() {
       // Whoever opened the file closes it.
+    }
+  }
+
+  /** A file whose errors pass every decoder unchecked, so that none is taken for damage. */
+  private static final class DiskStream extends FilterInputStream {
+    DiskStream(Path file) throws IOException {
+      super(Files.newInputStream(file));
+    }
+
+    @Override
+    public int read() {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+    }
+
+    @Override
+    public int read(byte[] into, int from, int length) {
+      try {
+        return in.read(into, from, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -135,7 +160,7 @@ final class LogFiles {
   private static InputStream open(Path log) throws IOException, MisreadLogs {
     Path tape = log.resolveSibling(log.getFileName() + ".tape");
     if (!log.toString().endsWith(".cut") || !Files.exists(tape)) {
-      return Files.newInputStream(log);
+      return new DiskStream(log);
     }
     byte[] tail = Files.readAllBytes(tape);
     byte[] start = Files.readAllBytes(log);
@@ -167,7 +192,7 @@ final class LogFiles {
   }
 
   private static TarArchiveInputStream openTar(Path file) throws IOException {
-    InputStream raw = new BufferedInputStream(Files.newInputStream(file));
+    InputStream raw = new BufferedInputStream(new DiskStream(file));
     return new SizelessLinks(isZstd(raw) ? new ZstdInputStream(raw) : raw);
   }
 
@@ -194,6 +219,9 @@ final class LogFiles {
       }
       reader.endLog();
     } catch (IOException e) {
+      if (Fault.of(e).isOfMemory()) {
+        throw e;
+      }
       throw new MisreadLogs(
           file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
     }
