@@ -72,6 +72,25 @@ class SkewOptionTest {
   }
 
   @Test
+  void aManifestsDoesNotCountBelowAFileThatSetsOne(@TempDir Path out) throws IOException {
+    stateSkew("1");
+    Files.writeString(out.resolve("leases.toml"), "[q]\nquery = '%s'".formatted(BOTH));
+    Files.writeString(out.resolve("middle.toml"), "include = ['leases.toml']");
+    Path top = out.resolve("top.toml");
+    for (String included : List.of("leases.toml", "middle.toml")) {
+      for (String line : List.of("", "skew = 50", "skew = 2", "skew = inf")) {
+        Files.writeString(top, line + "\ninclude = ['" + included + "']");
+        String expected = line.isEmpty() ? "never_held 1" : "held inf";
+        assertThat(verdicts("--suite", top)).as(line).containsExactly(expected);
+        assertThat(verdicts("--suite", top, "--skew=3")).containsExactly("never_held 3");
+        Path bundle =
+            Files.writeString(out.resolve("bundle.toml"), Ran.cutcheck("bundle", top).out());
+        assertThat(verdicts("--suite", bundle)).as(line).containsExactly(expected);
+      }
+    }
+  }
+
+  @Test
   void aManifestsIsANumberThatTheLogsAllow() throws IOException {
     for (String bad : List.of("-1", "\"5\"", "null", "1e999999999", "1,\"skew\":1")) {
       stateSkew(bad);

@@ -2,22 +2,33 @@ package io.cutcheck.query;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * A file's {@code skew} applies to its own questions only, but is easily meant for those that it
  * includes. Handing it down would hide violations, and so may dropping it, so that is refused.
+ * Where dropping it is safe, the question has no bound: a manifest's may be tighter than the
+ * file's.
  */
 final class IncludingFiles {
   private record Includer(Path file, ClockSkew skew) {}
 
   private final Map<Path, Includer> boundedIncluderOf = new HashMap<>();
 
+  private final Set<Path> belowAnySkew = new HashSet<>();
+
   void add(Path file, Set<Path> below, ClockSkew skew) {
+    belowAnySkew.addAll(below);
     if (skew.bound().isPresent()) {
       below.forEach(it -> boundedIncluderOf.putIfAbsent(it, new Includer(file, skew)));
     }
+  }
+
+  /** That of a question of this file, for which none is given. */
+  ClockSkew fallbackFor(Path file) {
+    return belowAnySkew.contains(file) ? ClockSkew.UNBOUNDED : ClockSkew.UNSTATED;
   }
 
   /** For a question of this file, for which no skew is given. */

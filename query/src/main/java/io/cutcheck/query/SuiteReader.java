@@ -3,6 +3,7 @@ package io.cutcheck.query;
 import io.cutcheck.query.Definitions.Definition;
 import io.cutcheck.query.Toml.Table;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -217,7 +218,8 @@ public final class SuiteReader {
     QuestionTable table = entry.table();
     Question question = resolved(withAbsencesOfDerived(table.question(shared)), shared);
     parts += table.parts(question);
-    return question.withSkew(table.skew(overrides.skew()).orElse(ClockSkew.UNSTATED));
+    return question.withSkew(
+        table.skew(overrides.skew()).orElse(includers.fallbackFor(entry.identity())));
   }
 
   /** A derived variable may read what its own file allows a run to lack, whichever file asks. */
@@ -400,7 +402,7 @@ public final class SuiteReader {
     } catch (CharacterCodingException e) {
       throw new SuiteError("not UTF-8 text");
     } catch (IOException e) {
-      throw new SuiteError("can't be read: " + e);
+      throw new UncheckedIOException(e);
     }
   }
 
