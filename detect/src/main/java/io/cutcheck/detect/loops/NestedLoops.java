@@ -11,7 +11,9 @@ import io.cutcheck.query.UnboundNames;
 import io.cutcheck.trace.Messages;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -23,6 +25,10 @@ import java.util.function.Supplier;
  * The loops of one generator, in the order in which they are written. Each condition is tested as
  * soon as its names are bound. An inner loop over a fixed domain goes by a hash of its equalities
  * with outer names, so a request finds its answer in constant time.
+ *
+ * <p>A condition that overflows may have been tested where, as written, it is never reached. So it
+ * then rules nothing out, and from then on each binding meets all conditions in their written
+ * order.
  */
 final class NestedLoops {
   private static final int STEPS_PER_MEMBER = 4;
@@ -44,7 +50,10 @@ final class NestedLoops {
   private final ValueCompiler compiler;
   private final List<Level> levels = new ArrayList<>();
   private final List<Condition> ofOuterNames = new ArrayList<>();
+  private final List<Condition> asWritten = new ArrayList<>();
+  private final Map<Condition, LongSupplier> compiled = new IdentityHashMap<>();
   private Slot scope;
+  private boolean hasOverflowed;
 
   NestedLoops(ValueCompiler compiler, List<Expr.Clause> clauses, Slot outer) {
     this.compiler = compiler;
@@ -77,12 +86,13 @@ final class NestedLoops {
       return;
     }
     Set<String> names = UnboundNames.of(condition);
+    asWritten.add(new Condition(condition, scope));
     levels.reversed().stream()
         .filter(it -> names.contains(it.slot.name))
         .findFirst()
         .map(Level::waiting)
         .orElse(ofOuterNames)
-        .add(new Condition(condition, scope));
+        .add(asWritten.getLast());
   }
 
   /**
@@ -91,7 +101,7 @@ final class NestedLoops {
    * @param work what the body evaluates, for its price
    */
   BooleanSupplier around(BooleanSupplier body, List<Expr> work) {
-    BooleanSupplier inner = body;
+    BooleanSupplier inner = () -> (!hasOverflowed || allHold()) && body.getAsBoolean();
     long parts = work.stream().flatMap(Expr::descendants).count();
     for (Level level : levels.reversed()) {
       parts += level.waiting.stream().flatMap(it -> it.expr.descendants()).count();
@@ -101,21 +111,32 @@ final class NestedLoops {
     return guarded(ofOuterNames, inner);
   }
 
+  private boolean allHold() {
+    return asWritten.stream().allMatch(it -> compiled.get(it).getAsLong() != 0);
+  }
+
   private BooleanSupplier guarded(List<Condition> conditions, BooleanSupplier body) {
-    LongSupplier[] tests =
-        conditions.stream()
-            .map(it -> compiler.compile(it.expr, it.scope))
-            .toArray(LongSupplier[]::new);
+    conditions.forEach(it -> compiled.put(it, compiler.compile(it.expr, it.scope)));
+    LongSupplier[] tests = conditions.stream().map(compiled::get).toArray(LongSupplier[]::new);
     return tests.length == 0
         ? body
         : () -> {
           for (LongSupplier test : tests) {
-            if (test.getAsLong() == 0) {
+            if (isFalse(test)) {
               return false;
             }
           }
           return body.getAsBoolean();
         };
+  }
+
+  private boolean isFalse(LongSupplier test) {
+    try {
+      return test.getAsLong() == 0;
+    } catch (ArithmeticException _) {
+      hasOverflowed = true;
+      return false;
+    }
   }
 
   private BooleanSupplier loop(Level level, long steps, BooleanSupplier inner) {
@@ -160,7 +181,11 @@ final class NestedLoops {
               return made;
             });
     LongPredicate each = binding(slot, steps, guarded(joining, inner));
-    return () -> index.get().anyMatch(hash(outerSides), each);
+    return () -> {
+      MemberIndex indexed = index.get();
+      long sought = hash(outerSides);
+      return hasOverflowed ? members.anyMatch(each) : indexed.anyMatch(sought, each);
+    };
   }
 
   private LongPredicate binding(Slot slot, long steps, BooleanSupplier body) {
@@ -173,10 +198,14 @@ final class NestedLoops {
   }
 
   /** A collision only makes a bucket larger. */
-  private static long hash(List<LongSupplier> sides) {
+  private long hash(List<LongSupplier> sides) {
     long hash = 0;
-    for (int at = 0; at < sides.size(); at++) {
-      hash = HashCommon.mix(hash) + sides.get(at).getAsLong();
+    try {
+      for (int at = 0; at < sides.size(); at++) {
+        hash = HashCommon.mix(hash) + sides.get(at).getAsLong();
+      }
+    } catch (ArithmeticException _) {
+      hasOverflowed = true;
     }
     return hash;
   }

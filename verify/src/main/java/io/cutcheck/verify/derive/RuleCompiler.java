@@ -33,7 +33,6 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -327,7 +326,8 @@ record RuleCompiler(LogReplay replay, Meter meter, Map<String, Name> scope) {
 
   /**
    * Runs the body for each binding, until it is true for one. A condition that does not read a
-   * loop's name is tested before that loop.
+   * loop's name is tested before that loop. If it overflows there, each member meets all conditions
+   * as they are written.
    */
   BooleanSupplier loops(List<Expr.Clause> clauses, Function<RuleCompiler, BooleanSupplier> body) {
     if (clauses.isEmpty()) {
@@ -347,18 +347,33 @@ record RuleCompiler(LogReplay replay, Meter meter, Map<String, Name> scope) {
         Mail.of(clause).map(Mail::filter).orElse(clause.filter()).stream()
             .flatMap(RuleCompiler::conjuncts)
             .toList();
-    Map<Boolean, List<Expr>> byName =
-        conditions.stream()
-            .collect(Collectors.partitioningBy(it -> UnboundNames.of(it).contains(text)));
-    LongSupplier first = all(byName.get(false));
-    LongSupplier each = inner.all(byName.get(true));
+    List<LongSupplier> written = Lists.map(conditions, inner::number);
+    List<LongSupplier> outer = new ArrayList<>();
+    List<LongSupplier> own = new ArrayList<>();
+    for (int at = 0; at < written.size(); at++) {
+      (UnboundNames.of(conditions.get(at)).contains(text) ? own : outer).add(written.get(at));
+    }
     BooleanSupplier rest = inner.loops(clauses.subList(1, clauses.size()), body);
-    BooleanSupplier step =
-        () -> {
-          meter.charge(STEPS_PER_MEMBER);
-          return each.getAsLong() != 0 && rest.getAsBoolean();
-        };
-    return () -> first.getAsLong() != 0 && members.test(step);
+    BooleanSupplier first = all(outer);
+    BooleanSupplier usual = step(all(own), rest);
+    BooleanSupplier careful = step(all(written), rest);
+    return () -> {
+      try {
+        if (!first.getAsBoolean()) {
+          return false;
+        }
+      } catch (ArithmeticException _) {
+        return members.test(careful);
+      }
+      return members.test(usual);
+    };
+  }
+
+  private BooleanSupplier step(BooleanSupplier filter, BooleanSupplier rest) {
+    return () -> {
+      meter.charge(STEPS_PER_MEMBER);
+      return filter.getAsBoolean() && rest.getAsBoolean();
+    };
   }
 
   private static Stream<Expr> conjuncts(Expr expr) {
@@ -367,10 +382,16 @@ record RuleCompiler(LogReplay replay, Meter meter, Map<String, Name> scope) {
         : Stream.of(expr);
   }
 
-  private LongSupplier all(List<Expr> conditions) {
-    return conditions.isEmpty()
-        ? () -> 1
-        : number(new Expr.And(conditions, conditions.getFirst().span()));
+  private static BooleanSupplier all(List<LongSupplier> conditions) {
+    LongSupplier[] tests = conditions.toArray(LongSupplier[]::new);
+    return () -> {
+      for (LongSupplier test : tests) {
+        if (test.getAsLong() == 0) {
+          return false;
+        }
+      }
+      return true;
+    };
   }
 
   private Predicate<BooleanSupplier> keysOf(Expr.MapRef map, Name name) {

@@ -34,6 +34,13 @@ public final class ColumnStore {
           Scalar.StateAttribute.TS,
           Scalar.StateAttribute.STAMPED);
 
+  /** These depend on the order of events, and have no column. */
+  private static final Set<Scalar.StateAttribute> OF_THE_ORDER =
+      EnumSet.of(
+          Scalar.StateAttribute.RANK,
+          Scalar.StateAttribute.FIRST_TICK,
+          Scalar.StateAttribute.LAST_TICK);
+
   private final RunIndexes indexes;
   private final Trace trace;
   private final int[] origins;
@@ -61,7 +68,7 @@ public final class ColumnStore {
     return codes;
   }
 
-  /** The one state that the scalar reads, if it is made only of operators and attributes. */
+  /** The one state that the scalar reads, if it can have a column. */
   public static Optional<StateTerm> onlyState(Scalar scalar) {
     List<StateTerm> states = new ArrayList<>(2);
     boolean readsMore =
@@ -69,7 +76,9 @@ public final class ColumnStore {
             scalar,
             part ->
                 part instanceof Scalar.OfState read
-                    ? states.add(read.state().base()) && !states.getFirst().equals(states.getLast())
+                    ? OF_THE_ORDER.contains(read.attribute())
+                        || states.add(read.state().base())
+                            && !states.getFirst().equals(states.getLast())
                     : !(part instanceof Scalar.Apply || part instanceof Scalar.Literal));
     return readsMore || states.isEmpty() ? Optional.empty() : Optional.of(states.getFirst());
   }

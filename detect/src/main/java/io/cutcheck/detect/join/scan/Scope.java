@@ -213,8 +213,7 @@ final class Scope {
             part ->
                 part instanceof Scalar.OfState(_, Scalar.StateAttribute attribute, _)
                     && (attribute == Scalar.StateAttribute.SEQ
-                        || attribute == Scalar.StateAttribute.TS
-                        || attribute == Scalar.StateAttribute.LAST_TICK));
+                        || attribute == Scalar.StateAttribute.TS));
   }
 
   private Node attribute(Scalar.OfState read) {
