@@ -2,6 +2,7 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.DeclaredAbsences;
 import io.cutcheck.query.Fit;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.QueryError;
@@ -33,6 +34,10 @@ final class QueryValidator {
   /** How {@code check} says that the run lacks a name which a suite could declare unset. */
   private static final Pattern UNKNOWN_NAME =
       Pattern.compile("no (?:variable|map|field) (\".*?\") in this run");
+
+  /** Packing and converting a run change its files' folders, endings and lines. */
+  private static final Pattern PLACE_IN_A_LOG =
+      Pattern.compile("(?<= at ).*?\\.(?:jsonl|cut)(?:\\.\\w+)?:\\d+");
 
   private static final List<String> EVIDENCE =
       List.of(Verifier.PROOF, Verifier.BINDINGS, "certified", "reason");
@@ -86,14 +91,17 @@ final class QueryValidator {
     } catch (QueryError error) {
       return claimsNothing ? Optional.empty() : Optional.of(invalid(error));
     } catch (OutOfSteps _) {
-      return Optional.empty();
+      return claimsNothing ? invalidIfDecidedAgain(question) : Optional.empty();
     }
     Fit fit =
         (extended.equals(verifier) ? fitter : new Fitter(extended.run().trace())).fit(question);
     if (claimsNothing) {
-      return fit.error().isPresent()
+      if (fit.error().isPresent()) {
+        return Optional.empty();
+      }
+      return !question.query().additions().derived().isEmpty()
               || mayHaveInvalidOperations(question, (Outcome.Invalid) verdict.outcome(), extended)
-          ? Optional.empty()
+          ? invalidIfDecidedAgain(question)
           : refusal("it is called invalid, but the query fits this run");
     }
     if (fit.error().isPresent()) {
@@ -101,6 +109,18 @@ final class QueryValidator {
     }
     return missingWarning(question, fit, verdict)
         .map(warning -> lacking("a warning that its query earns on this run: " + warning));
+  }
+
+  /** For an {@code invalid} that the checker can neither show nor refute, such as an overflow. */
+  private Optional<Finding> invalidIfDecidedAgain(Question question) {
+    Status again = engine.map(it -> it.decide(question, false).status()).orElse(Status.INCOMPLETE);
+    if (again.isDecided()) {
+      return refusal("it is called invalid, but decided again, it is " + again.word());
+    }
+    return again == Status.INVALID
+        ? Optional.empty()
+        : Optional.of(
+            Finding.unsupported("it is called invalid; give the --budget that check had"));
   }
 
   /** Some warnings take the engine, which gives them all on the work that any budget allows. */
@@ -117,11 +137,16 @@ final class QueryValidator {
     }
     // A warning quotes the query as it was written, so only then can its text be compared.
     if (isAsWritten && isOfThisEngine && engine.isPresent()) {
-      due.removeAll(verdict.warnings());
+      List<String> given = Lists.map(verdict.warnings(), QueryValidator::inAnyEncoding);
+      due.removeIf(it -> given.contains(inAnyEncoding(it)));
     } else if (!verdict.warnings().isEmpty()) {
       due.clear();
     }
     return due.stream().findFirst();
+  }
+
+  private static String inAnyEncoding(String warning) {
+    return PLACE_IN_A_LOG.matcher(warning).replaceAll("");
   }
 
   /** Another engine may not have known the warning, but anyone can edit the engine's name. */

@@ -1,5 +1,6 @@
 package io.cutcheck.verify;
 
+import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Queries;
 import io.cutcheck.query.Question;
@@ -37,6 +38,7 @@ import java.util.regex.Pattern;
  * @param logs a folder of logs, or a tar of one
  * @param ignored the files that were declared to be no part of the run
  * @param suite the suite that the report must answer, if it is known
+ * @param skew the bound that the user has chosen in place of the run's own, if any
  * @param budget the steps that one verdict may take
  * @param engine decides a run's questions, for a {@link SecondOpinion}
  */
@@ -44,6 +46,7 @@ public record ReportVerifier(
     Path logs,
     IgnoredFiles ignored,
     Optional<Suite> suite,
+    Optional<ClockSkew> skew,
     long budget,
     Optional<Function<Trace, Engine>> engine) {
   /** The subject of a finding that is about no single verdict. */
@@ -68,7 +71,7 @@ public record ReportVerifier(
 
   /** The checker alone. */
   public ReportVerifier(Path logs, Optional<Suite> suite, long budget) {
-    this(logs, IgnoredFiles.NONE, suite, budget, Optional.empty());
+    this(logs, IgnoredFiles.NONE, suite, Optional.empty(), budget, Optional.empty());
   }
 
   /**
@@ -219,12 +222,14 @@ public record ReportVerifier(
                 ? Finding.unconfirmed(note)
                 : Finding.unsupported(note);
       }
-      if (suite.isEmpty() && !finding.isRefused() && !verdict.query().equals(verdict.expanded())) {
-        finding = new Finding(finding.level(), finding.note() + " (as expanded)");
+      if (finding.level() == Finding.Level.IN_FULL) {
+        finding = objection.orElse(finding);
       }
       findings.accept(
           verdict.name(),
-          finding.level() == Finding.Level.IN_FULL ? objection.orElse(finding) : finding);
+          suite.isPresent() || finding.isRefused()
+              ? finding
+              : new Assumptions(trace, skew, validator, decider).added(verdict, finding));
     }
     for (Question question : suite.map(Suite::questions).orElse(List.of())) {
       if (!answered.contains(question.name())) {

@@ -89,18 +89,18 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!Files.exists(report) || Files.isDirectory(report)) {
       throw new UsageError(report + ": no such report");
     }
-    if (suite == null && suiteOptions.anyGiven()) {
+    Suite.Overrides overrides = suiteOptions.overrides();
+    if (suite == null && !(overrides.parameters().isEmpty() && overrides.only().isEmpty())) {
       throw new UsageError(
-          "cutcheck: --skew needs --suite, as do --param and --only; without one, each verdict's"
-              + " own skew and expanded query are used");
+          "cutcheck: --param and --only need --suite; without one, each verdict's expanded query is"
+              + " used");
     }
     PrintWriter out = spec.commandLine().getOut();
     Map<Level, Integer> counts = new EnumMap<>(Level.class);
     Optional<Suite> asked =
-        suite == null
-            ? Optional.empty()
-            : Optional.of(SuiteFile.read(suite, suiteOptions.overrides()).suite());
-    new ReportVerifier(run, ignore.files(), asked, budget, Optional.of(this::engineFor))
+        suite == null ? Optional.empty() : Optional.of(SuiteFile.read(suite, overrides).suite());
+    new ReportVerifier(
+            run, ignore.files(), asked, overrides.skew(), budget, Optional.of(this::engineFor))
         .verify(
             Files.readAllBytes(report),
             (String name, Finding finding) -> {
