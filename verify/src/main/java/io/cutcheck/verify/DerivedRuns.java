@@ -42,9 +42,9 @@ final class DerivedRuns {
   private Run extended(Question question) {
     Run run = logged.run();
     Additions additions = question.query().additions();
+    Meter meter = Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT);
     if (!additions.derived().isEmpty()) {
       DerivedFit.require(question, run.trace());
-      Meter meter = Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT);
       try {
         run = DerivedColumns.derive(run, question, meter).extendedRun();
       } catch (ArithmeticException _) {
@@ -53,6 +53,6 @@ final class DerivedRuns {
     }
     return additions.counted().isEmpty()
         ? run
-        : DerivedColumns.listValues(run, additions).extendedRun();
+        : DerivedColumns.listValues(run, additions, meter).extendedRun();
   }
 }

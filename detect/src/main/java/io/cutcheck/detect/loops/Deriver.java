@@ -16,7 +16,10 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 
@@ -37,6 +40,9 @@ public final class Deriver {
 
     void settle();
   }
+
+  /** A column of the run, as it is stored. */
+  private record Values(ValueType type, int count, IntToLongFunction at) {}
 
   private Deriver() {}
 
@@ -99,11 +105,10 @@ public final class Deriver {
 
   /**
    * Gives the first process, from its start, each map of values. A column that the run lacks gets
-   * none.
+   * none. May throw {@link OutOfSteps}.
    */
-  public static void listValues(Additions additions, AddedColumns added) {
-    Trace trace = added.trace();
-    int processes = trace.processNames().size();
+  public static void listValues(Additions additions, AddedColumns added, Meter meter) {
+    Set<Optional<String>> listed = new HashSet<>();
     additions
         .counted()
         .forEach(
@@ -113,40 +118,43 @@ public final class Deriver {
               for (; read instanceof Expr.Arithmetic term; read = term.left()) {
                 after = after.compose(calculation(term));
               }
-              switch (read) {
-                case Expr.VariableOf it -> {
-                  if (trace.variables().get(it.variable()) instanceof Variable all) {
-                    list(added, name, all.type(), all.first(processes), all::value, after);
-                  }
+              if (valuesOf(read, added) instanceof Values values
+                  && values.type != ValueType.BOOLEAN) {
+                long steps = Additions.stepsToList(values.count, list(added, name, values, after));
+                if (listed.add(Additions.mapOfValues(read))) {
+                  meter.poll(steps);
+                } else {
+                  meter.charge(steps);
                 }
-                case Expr.FieldOf it -> {
-                  if (trace.fields().get(it.field()) instanceof Field all) {
-                    list(added, name, all.type(), all.size(), all::value, after);
-                  }
-                }
-                case Expr.MapEntry it -> {
-                  if (trace.maps().get(it.map().map()) instanceof MapVariable all) {
-                    list(added, name, all.type(), all.changeCount(), all::value, after);
-                  }
-                }
-                case Expr.StateProperty _ ->
-                    list(
-                        added,
-                        name,
-                        ValueType.STRING,
-                        trace.events().count(),
-                        trace.labels()::codeOf,
-                        after);
-                default ->
-                    list(
-                        added,
-                        name,
-                        ValueType.STRING,
-                        processes,
-                        process -> added.strings().add(trace.processNames().get(process)),
-                        after);
               }
             });
+  }
+
+  /** Null if the run lacks the column. */
+  private static Values valuesOf(Expr read, AddedColumns added) {
+    Trace trace = added.trace();
+    int processes = trace.processNames().size();
+    return switch (read) {
+      case Expr.VariableOf it ->
+          trace.variables().get(it.variable()) instanceof Variable all
+              ? new Values(all.type(), all.first(processes), all::value)
+              : null;
+      case Expr.FieldOf it ->
+          trace.fields().get(it.field()) instanceof Field all
+              ? new Values(all.type(), all.size(), all::value)
+              : null;
+      case Expr.MapEntry it ->
+          trace.maps().get(it.map().map()) instanceof MapVariable all
+              ? new Values(all.type(), all.changeCount(), all::value)
+              : null;
+      case Expr.StateProperty _ ->
+          new Values(ValueType.STRING, trace.events().count(), trace.labels()::codeOf);
+      default ->
+          new Values(
+              ValueType.STRING,
+              processes,
+              process -> added.strings().add(trace.processNames().get(process)));
+    };
   }
 
   /** A value that wraps is one key too many, and no query that fits can yield it. */
@@ -161,24 +169,17 @@ public final class Deriver {
     };
   }
 
-  private static void list(
-      AddedColumns added,
-      String name,
-      ValueType type,
-      int count,
-      IntToLongFunction values,
-      LongUnaryOperator after) {
-    if (type == ValueType.BOOLEAN) {
-      return;
-    }
-    AddedColumn column = added.add(name, ValueType.BOOLEAN, type);
+  /** Returns how many there are. */
+  private static int list(AddedColumns added, String name, Values values, LongUnaryOperator after) {
+    AddedColumn column = added.add(name, ValueType.BOOLEAN, values.type);
     var seen = new HybridTable();
-    for (int at = -1; at < count; at++) {
-      long stored = at < 0 ? 0 : values.applyAsLong(at);
-      long value = type == ValueType.INTEGER ? after.applyAsLong(stored) : stored;
+    for (int at = -1; at < values.count; at++) {
+      long stored = at < 0 ? 0 : values.at.applyAsLong(at);
+      long value = values.type == ValueType.INTEGER ? after.applyAsLong(stored) : stored;
       if (seen.intern(value, column.size()) == column.size()) {
         column.put(0, 0, value, 1);
       }
     }
+    return column.size();
   }
 }

@@ -17,9 +17,11 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -178,8 +180,11 @@ public final class DerivedColumns {
   /**
    * For each column that a {@code distinct} counts and that the run has: its values and its zero,
    * as keys of the first process.
+   *
+   * @throws OutOfSteps if the meter runs out first
    */
-  public static ComputedColumns listValues(Run run, Additions additions) {
+  public static ComputedColumns listValues(Run run, Additions additions, Meter meter) {
+    Set<Optional<String>> listed = new HashSet<>();
     List<ComputedColumn> computed = new ArrayList<>();
     for (Map.Entry<String, Expr> entry : additions.counted().entrySet()) {
       LongSet values = new LongOpenHashSet(new long[] {0});
@@ -228,6 +233,12 @@ public final class DerivedColumns {
               LongOpenHashSet.toSet(yielded.longStream().map(value -> calculate(value, term)));
         }
         yielded.forEach(value -> column.put(0, 0, value, 1));
+        long steps = Additions.stepsToList(values.size(), yielded.size());
+        if (listed.add(Additions.mapOfValues(read))) {
+          meter.poll(steps);
+        } else {
+          meter.charge(steps);
+        }
       }
     }
     return new ComputedColumns(run, computed);
