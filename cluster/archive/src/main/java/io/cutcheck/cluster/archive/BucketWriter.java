@@ -21,6 +21,9 @@ final class BucketWriter {
   /** Some services refuse more writes to one key. */
   private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
+  private static final Duration BETWEEN_READINGS = Duration.ofMillis(500);
+  private static final int MARK_BYTES = 2 * Long.BYTES;
+
   private final BucketLog log;
   private final Bucket bucket;
   private final Clock clock;
@@ -169,8 +172,9 @@ final class BucketWriter {
       if (mark.length < Long.BYTES || ByteBuffer.wrap(mark).getLong() != cluster) {
         throw new Unavailable(where(own) + " is missing or another cluster's; check --store");
       }
-      if (!Arrays.equals(mark, markOf(cluster, generation))
-          || isEvidence(later, gets.take(), bytes -> bytes.length == mark.length)) {
+      Optional<byte[]> laterMark = gets.take();
+      if (!Arrays.equals(mark, markOf(cluster, generation)) && isMarked(own, Optional.of(mark))
+          || isMarked(later, laterMark)) {
         throw new Diverged(
             Diverged.Kind.LATER_GENERATION, "a rebuild has ended the generation " + where(own));
       }
@@ -218,8 +222,20 @@ final class BucketWriter {
     return answer.isPresent();
   }
 
+  /** A mark has no checksum, so it is sound only if a later reading gives the same bytes. */
+  private boolean isMarked(String key, Optional<byte[]> answer)
+      throws IOException, InterruptedException {
+    if (answer.isEmpty()) {
+      return false;
+    }
+    clock.sleep(BETWEEN_READINGS);
+    byte[] again = log.bytes(key).orElse(null);
+    return isEvidence(
+        key, answer, bytes -> bytes.length == MARK_BYTES && Arrays.equals(bytes, again));
+  }
+
   private static byte[] markOf(long cluster, Generation generation) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(cluster).putLong(generation.name()).array();
+    return ByteBuffer.allocate(MARK_BYTES).putLong(cluster).putLong(generation.name()).array();
   }
 
   private static String keyOf(LogBlock block, Generation generation) {

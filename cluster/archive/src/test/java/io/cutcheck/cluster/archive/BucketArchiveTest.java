@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The archive in a bucket, whether or not that honours {@code If-None-Match}. */
@@ -329,6 +331,33 @@ class BucketArchiveTest {
                 .isNotInstanceOf(Diverged.class);
             bucket.delete(key);
           }
+          assertFinds(leader.write(1));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 16", "1, 12", "1, 20", "2, 16"})
+  void norDoesOneWrongAnswerForAMark(int generation, int length) {
+    withLeader(
+        true,
+        leader -> {
+          String key = BucketKeys.generation(generation);
+          byte[] right = bucket.objects().get(key);
+          byte[] wrong = Arrays.copyOf(bucket.objects().get(BucketKeys.generation(1)), length);
+          wrong[11] ^= 1;
+          bucket.objects().put(key, wrong);
+          var readings = new AtomicInteger();
+          leader.archive =
+              open(
+                  (verb, asked, _) -> {
+                    if (verb.equals("GET") && asked.equals(key) && readings.incrementAndGet() > 1) {
+                      bucket.objects().compute(key, (_, _) -> right);
+                    }
+                  });
+
+          assertThatThrownBy(() -> requireNothingAfter(leader))
+              .isInstanceOf(Unavailable.class)
+              .isNotInstanceOf(Diverged.class);
           assertFinds(leader.write(1));
         });
   }
