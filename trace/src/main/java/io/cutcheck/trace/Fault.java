@@ -1,7 +1,5 @@
 package io.cutcheck.trace;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdIOException;
 import java.io.IOException;
 
 /**
@@ -39,7 +37,7 @@ public record Fault(Kind kind, Throwable cause) {
   }
 
   private static Kind kindOf(Throwable link) {
-    if (link instanceof OutOfMemoryError || isRememberedLackOfMemory(link) || isZstds(link)) {
+    if (link instanceof OutOfMemoryError || isRememberedLackOfMemory(link)) {
       return Kind.MEMORY;
     } else if (link instanceof RejectedRun) {
       return Kind.INPUT;
@@ -51,9 +49,5 @@ public record Fault(Kind kind, Throwable cause) {
   private static boolean isRememberedLackOfMemory(Throwable link) {
     return link instanceof ExceptionInInitializerError
         && String.valueOf(link.getMessage()).contains("OutOfMemoryError");
-  }
-
-  private static boolean isZstds(Throwable link) {
-    return link instanceof ZstdIOException it && it.getErrorCode() == Zstd.errMemoryAllocation();
   }
 }

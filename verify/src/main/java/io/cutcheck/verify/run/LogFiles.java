@@ -8,8 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
-import io.cutcheck.trace.Fault;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
@@ -219,8 +219,8 @@ final class LogFiles {
       }
       reader.endLog();
     } catch (IOException e) {
-      if (Fault.of(e).isOfMemory()) {
-        throw e;
+      if (e instanceof ZstdIOException it && it.getErrorCode() == Zstd.errMemoryAllocation()) {
+        throw new OutOfMemoryError("no native memory for zstd");
       }
       throw new MisreadLogs(
           file + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
