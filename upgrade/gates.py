@@ -52,6 +52,13 @@ def record_history(lab: Lab, old: Path) -> None:
     assert gate(lab, old, "again", {"compared": 3}, "--since=with-compared") == 0
 
 
+def record_resolutions(lab: Lab, old: Path) -> None:
+    """One bug stays resolved, one is resolved only on another line, and a night reopens the third."""
+    for bug, body in ("fixed", {}), ("steady", {"line": "beta"}), ("unmuted", {"line": "release"}):
+        assert lab.call("PUT", f"/v1/suites/judged/issues/{issue_of(lab, bug)}/resolve", body)[0] == 204
+    assert gate(lab, old, "release-4", {"steady": 3, "muted": 3, "unmuted": 3}, "--line=release") == 1
+
+
 def pull_requests(lab: Lab, launcher: Path) -> dict[str, int]:
     """The gate's exit code for each."""
     return {str(failing): gate(lab, launcher, f"probe-{number}", failing, "--base=release") for number, failing in enumerate(PULL_REQUESTS)}

@@ -61,6 +61,11 @@ LOG_FIXTURES = [
     Fixture("7c4b92d1", "disks", 23740),
     Fixture("7c4b92d1", "bucket", 23760),
 ]
+# 4.0, whose nodes run beside this version's.
+ROLLING_FIXTURES = [
+    Fixture("54ea5597", "disks", 23780),
+    Fixture("54ea5597", "bucket", 23800),
+]
 
 
 def eventually(what: str, test: Callable[[], T], seconds: float = PATIENCE_SECONDS) -> T:
@@ -114,6 +119,7 @@ class Lab:
         self.names = "node"
         self.prefix = "prod"
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+        self.workers: list[subprocess.Popen[bytes]] = []
         self.s3: subprocess.Popen[bytes] | None = None
         self.lock = os.open(Path(tempfile.gettempdir()) / f"cutcheck-upgrade-{fixture.port}", os.O_CREAT | os.O_RDONLY)
         fcntl.flock(self.lock, fcntl.LOCK_EX)
@@ -123,9 +129,9 @@ class Lab:
 
     def __exit__(self, *_: object) -> None:
         self.stop(signal.SIGKILL)
-        if self.s3:
-            self.s3.kill()
-            self.s3.wait()
+        for process in filter(None, [*self.workers, self.s3]):
+            process.kill()
+            process.wait()
         os.close(self.lock)
 
     def data(self, node: int) -> Path:
@@ -148,6 +154,13 @@ class Lab:
                 *store,
                 *flags,
             )
+
+    def start_worker(self, launcher: Path, name: str) -> subprocess.Popen[bytes]:
+        """It declares twice the cores of four nodes, which then leave it all the jobs that it can take."""
+        servers = ",".join(f"http://127.0.0.1:{self.fixture.port + node}" for node in KEEPERS)
+        program = ["--enable-native-access=ALL-UNNAMED", "-jar", str(jar_of(launcher)), "worker", "--cores=8"]
+        self.workers.append(self.java(self.folder / f"{name}.log", {}, *program, f"--server={servers}", f"--scratch={self.folder / name}"))
+        return self.workers[-1]
 
     def start_s3(self) -> str:
         port = self.fixture.port + 7

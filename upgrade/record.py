@@ -22,11 +22,11 @@ from pathlib import Path
 from typing import Any
 
 import gates
-from lab import FIXTURES, KEEPERS, LOG_FIXTURES, Fixture, Lab, eventually, launcher_of
+from lab import FIXTURES, KEEPERS, LOG_FIXTURES, ROLLING_FIXTURES, Fixture, Lab, eventually, launcher_of
 from packing import tar
 from reads import await_checks, paths, read_settled
 
-COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80", "7c4b92d1"]
+COMMITS = ["d6bdd11", "0a21eca", "54240ace", "5939ae0c", "a69feb80", "7c4b92d1", "54ea5597"]
 NIGHTLY = b"""
 [too_high]
 query = 'possibly any(p.x > 50 for p in procs)'
@@ -99,6 +99,8 @@ class Recorder:
         """With a fourth node, which then goes for good."""
         drains = self.has("0a21eca") and self.lab.fixture.store == "disks"
         self.lab.start(self.old, range(4 if drains else 3), "--retention=15s")
+        if self.has("54ea5597"):
+            self.lab.found()
         self.lab.await_ready()
         self.do("PUT", "/v1/suites/nightly", NIGHTLY)
         self.upload("expired", logs(77), "aged")
@@ -197,6 +199,8 @@ class Recorder:
         self.do("PUT", "/v1/hooks/tickets", {"url": url, "secret": secret, "events": ["issue.reported"], "line": "beta"})
         self.suites += ["judged", "bare"]
         gates.record_history(self.lab, self.old)
+        if self.has("54ea5597"):
+            gates.record_resolutions(self.lab, self.old)
         self.do("PUT", "/v1/suites/bare", BARE_MIN)
         for number, y in enumerate([0, -1]):
             self.upload(f"least-{number}", logs(5, y), "least", "bare")
@@ -262,7 +266,7 @@ class Recorder:
 
 
 if __name__ == "__main__":
-    for chosen in FIXTURES + LOG_FIXTURES:
+    for chosen in FIXTURES + LOG_FIXTURES + ROLLING_FIXTURES:
         if str(chosen) in sys.argv[1:] or len(sys.argv) == 1:
             home = Path(tempfile.mkdtemp(prefix=f"{chosen}-"))
             with Lab(chosen, home) as running:
