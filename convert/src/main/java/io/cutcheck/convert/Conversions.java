@@ -52,9 +52,15 @@ public final class Conversions {
   }
 
   /** As {@link SameEvents#in}. */
+  public static boolean haveSameEvents(
+      RunSource one, Limits limits, RunSource other, Limits otherLimits)
+      throws IOException, RejectedRun {
+    return SameEvents.in(one, limits, other, otherLimits, LibraryEncoder::new);
+  }
+
   public static boolean haveSameEvents(RunSource one, RunSource other, Limits limits)
-      throws IOException {
-    return SameEvents.in(one, other, limits, LibraryEncoder::new);
+      throws IOException, RejectedRun {
+    return haveSameEvents(one, limits, other, limits);
   }
 
   /** The JSON that {@link #forUpload} was given, but for spelling. Empty for any other run. */

@@ -2,6 +2,7 @@ package io.cutcheck.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.cutcheck.trace.EventDigest;
@@ -169,5 +170,16 @@ class ConversionsTest {
       assertThat(Conversions.haveSameEvents(columns, other, LIMITS)).isFalse();
       assertThat(Conversions.haveSameEvents(other, columns, LIMITS)).isFalse();
     }
+  }
+
+  @Test
+  void aRunBeyondALimitIsNotCalledAnother() throws Exception {
+    RunSource json = run("a.jsonl", BULK);
+    RunSource columns = uploaded(json);
+    var low = new Limits(LIMITS.lineBytes(), 1, 10, LIMITS.logBytes(), LIMITS.memoryBytes());
+
+    assertThatThrownBy(() -> Conversions.haveSameEvents(json, columns, low))
+        .isInstanceOf(RejectedRun.class);
+    assertThat(Conversions.haveSameEvents(json, LIMITS, columns, LIMITS)).isTrue();
   }
 }

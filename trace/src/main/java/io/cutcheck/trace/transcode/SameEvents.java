@@ -2,6 +2,7 @@ package io.cutcheck.trace.transcode;
 
 import io.cutcheck.trace.BadLogException;
 import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -24,33 +25,49 @@ public final class SameEvents {
   private static final int CHUNK_BYTES = 1 << 16;
 
   private final Limits limits;
+  private final Limits otherLimits;
   private final byte[] oneChunk = new byte[CHUNK_BYTES];
   private final byte[] otherChunk = new byte[CHUNK_BYTES];
   private long totalBytes;
 
-  private SameEvents(Limits limits) {
+  private SameEvents(Limits limits, Limits otherLimits) {
+    this.otherLimits = otherLimits;
     this.limits = limits;
   }
 
   /**
    * Whether they have the same processes, skew and events, on the same lines. False if neither has
-   * a column log, and if either can't be read.
+   * a column log, and if either is faulty.
+   *
+   * @throws RejectedRun if one is beyond its limits, so that this can't be told
    */
   public static boolean in(
-      RunSource one, RunSource other, Limits limits, Supplier<ColumnEncoder> encoders)
-      throws IOException {
+      RunSource one,
+      Limits limits,
+      RunSource other,
+      Limits otherLimits,
+      Supplier<ColumnEncoder> encoders)
+      throws IOException, RejectedRun {
     try (var oneFiles = RunFiles.open(one, limits);
-        var otherFiles = RunFiles.open(other, limits)) {
+        var otherFiles = RunFiles.open(other, otherLimits)) {
       if (!hasColumns(oneFiles) && !hasColumns(otherFiles)
           || !processesOf(oneFiles).equals(processesOf(otherFiles))
           || !oneFiles.skew().equals(otherFiles.skew())) {
         return false;
       }
       try (var oneColumns = asColumns(one, oneFiles, limits, encoders);
-          var otherColumns = asColumns(other, otherFiles, limits, encoders)) {
-        return new SameEvents(limits).compare(oneColumns, otherColumns);
+          var otherColumns = asColumns(other, otherFiles, otherLimits, encoders)) {
+        return new SameEvents(limits, otherLimits).compare(oneColumns, otherColumns);
       }
-    } catch (RejectedRun | BadLogException _) {
+    } catch (RejectedRun e) {
+      if (e.problems().stream().anyMatch(it -> it.code() == Problem.Code.TOO_LARGE)) {
+        throw e;
+      }
+      return false;
+    } catch (BadLogException e) {
+      if (e.isTooLarge()) {
+        throw new RejectedRun(List.of(e.at(null, 0)));
+      }
       return false;
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -78,7 +95,7 @@ public final class SameEvents {
     boolean same = oneLogs.size() == otherLogs.size();
     for (int i = 0; same && i < oneLogs.size(); i++) {
       try (var oneText = new ColumnLogText(oneLogs.get(i), one.newInput(), limits);
-          var otherText = new ColumnLogText(otherLogs.get(i), other.newInput(), limits)) {
+          var otherText = new ColumnLogText(otherLogs.get(i), other.newInput(), otherLimits)) {
         same = compare(oneText, otherText);
       }
     }

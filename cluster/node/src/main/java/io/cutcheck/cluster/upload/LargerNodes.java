@@ -92,7 +92,7 @@ public final class LargerNodes {
     try {
       return reading.within(RunValidator.limits(own));
     } catch (RejectedRun e) {
-      if (e.problems().stream().anyMatch(it -> it.code() != Problem.Code.TOO_LARGE)) {
+      if (e.problems().stream().noneMatch(it -> it.code() == Problem.Code.TOO_LARGE)) {
         throw e;
       }
       NodeLimits highest = others().values().stream().reduce(own, NodeLimits::withCountsOf);

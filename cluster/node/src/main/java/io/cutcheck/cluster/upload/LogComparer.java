@@ -1,7 +1,10 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.catalog.lookup.TextDigests;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
+import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
@@ -24,7 +27,22 @@ import java.util.function.Function;
 /** Tells whether an upload has the logs of a stored run, in another tar or under another name. */
 public record LogComparer(
     Catalog catalog, Scheduler scheduler, TraceLoader loader, LargerNodes nodes) {
-  private record Result<T>(T value, RejectedRun rejected) {}
+  private record Result<T>(T value, RejectedRun rejected) {
+    static <T> Result<T> of(RunSource logs, TraceLoader.LogsReader<T> reader) throws IOException {
+      try {
+        return new Result<>(reader.read(logs), null);
+      } catch (RejectedRun e) {
+        return new Result<>(null, e);
+      }
+    }
+
+    T get() throws RejectedRun {
+      if (rejected != null) {
+        throw rejected;
+      }
+      return value;
+    }
+  }
 
   /**
    * The digest by which a batch is to know these logs.
@@ -107,11 +125,32 @@ public record LogComparer(
   /** For column logs, whose text tells nothing of the same events in another encoding. */
   private boolean hasEventsOf(RunSource logs, RunRow stored)
       throws RejectedRun, IOException, InterruptedException {
-    Limits limits = RunValidator.limits(nodes.own());
-    return stream(
-        stored.facts().tar().bytes(),
-        logs,
-        source -> loader.read(stored, old -> Conversions.haveSameEvents(source, old, limits)));
+    RunFacts facts = stored.facts();
+    var known = new NodeLimits(0, facts.processes(), facts.events(), 0, 0);
+    try {
+      return nodes.read(
+          limits -> {
+            Limits raised = RunValidator.limits(RunValidator.limits(limits).withCountsOf(known));
+            return stream(
+                facts.tar().bytes(), logs, source -> compareEvents(source, raised, stored));
+          });
+    } catch (RejectedRun e) {
+      if (Validation.lacksMemory(RunValidator.problems(logs.name(), e))) {
+        nodes.requireNoneHasMoreMemory();
+      }
+      throw e;
+    }
+  }
+
+  private boolean compareEvents(RunSource logs, Limits limits, RunRow stored)
+      throws RejectedRun, IOException {
+    Limits admitted = TraceLoader.ADMITTED.withMemoryBytes(limits.memoryBytes());
+    // The loader would take a rejection for a fault of the stored copy.
+    return loader
+        .read(
+            stored,
+            old -> Result.of(old, _ -> Conversions.haveSameEvents(logs, limits, old, admitted)))
+        .get();
   }
 
   /**
@@ -165,16 +204,11 @@ public record LogComparer(
             permit,
             () -> {
               try {
-                return new Result<>(reader.read(logs), null);
-              } catch (RejectedRun e) {
-                return new Result<T>(null, e);
+                return Result.of(logs, reader);
               } catch (OutOfMemoryError e) {
                 throw new Unavailable("this node ran out of memory while reading the run");
               }
             });
-    if (result.rejected() != null) {
-      throw result.rejected();
-    }
-    return result.value();
+    return result.get();
   }
 }

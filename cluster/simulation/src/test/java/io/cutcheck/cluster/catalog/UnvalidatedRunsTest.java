@@ -235,6 +235,22 @@ class UnvalidatedRunsTest {
     assertThat(rejections("b")).containsExactly("r");
   }
 
+  @Test
+  void aFaultyRunThatASmallMachineHasReadInPartGetsTheRejectionOfALargerOne() {
+    var large = new NodeLimits(10, 10, 10, 10, 5000);
+    client.run(new NodeLimits.Announce("n1", large));
+    send("r", BAD, "b", SUITE, null);
+    CheckId job = client.checks().getFirst().id();
+    JsonNode inPart = JsonNodeFactory.instance.arrayNode().add(MALFORMED.get(0)).add(NO_MEMORY.get(0));
+
+    client.run(new Validate(Validation.rejected(job, Client.blob(BAD), inPart, Client.LIMITS)));
+    assertThat(rejections("b")).isEmpty();
+    assertThat(client.stored("r").orElseThrow().facts().leastMemoryBytes()).isEqualTo(1001);
+
+    client.run(new Validate(Validation.rejected(job, Client.blob(BAD), MALFORMED, large)));
+    assertThat(rejected().orElseThrow().problems()).isEqualTo(MALFORMED);
+  }
+
   /** As after a restore, which gives the same ids out again. */
   @Test
   void whatWasFoundOfANamesakeNeitherRejectsARunNorDecidesItsCheck() {

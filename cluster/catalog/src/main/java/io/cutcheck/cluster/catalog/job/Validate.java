@@ -22,8 +22,8 @@ import java.util.List;
 
 /**
  * Records what a job has found of an unvalidated run. The first word is final: the run gets its
- * facts, or goes, and leaves a rejection in each of its batches. Only a run that is too large is
- * read again, as long as some node, here or away, has higher limits.
+ * facts, or goes, and leaves a rejection in each of its batches. Only a reading that has met a
+ * limit is repeated, as long as some node, here or away, has higher limits.
  */
 public record Validate(Validation validation) implements Command<Void>, JobRequest {
   @Override
@@ -50,7 +50,7 @@ public record Validate(Validation validation) implements Command<Void>, JobReque
       accept(tx, run);
     } else if (problems == null) {
       readAgain(tx, run, run.facts().unvalidated());
-    } else if (Validation.isTooLarge(problems)) {
+    } else if (Validation.hasMetALimit(problems)) {
       appeal(tx, run);
     } else {
       reject(tx, run);

@@ -44,14 +44,22 @@ public record Validation(
 
   /** Whether a node with higher limits might take a run that has these problems. */
   public static boolean isTooLarge(JsonNode problems) {
-    return problems.valueStream().allMatch(it -> "too_large".equals(it.path("code").asText()));
+    return problems.valueStream().allMatch(Validation::isALimit);
   }
 
-  /** Whether one with more memory might. */
+  /** Whether the reading has stopped at a limit, so that one with higher limits may find more. */
+  static boolean hasMetALimit(JsonNode problems) {
+    return problems.valueStream().anyMatch(Validation::isALimit);
+  }
+
+  /** Whether that was the limit on memory. */
   public static boolean lacksMemory(JsonNode problems) {
-    return isTooLarge(problems)
-        && problems
-            .valueStream()
-            .allMatch(it -> it.path("message").asText().contains("bytes of memory"));
+    return problems
+        .valueStream()
+        .anyMatch(it -> isALimit(it) && it.path("message").asText().contains("bytes of memory"));
+  }
+
+  private static boolean isALimit(JsonNode problem) {
+    return "too_large".equals(problem.path("code").asText());
   }
 }
