@@ -315,6 +315,10 @@ final class JobAttempt {
     return clock.since(startedAtNanos);
   }
 
+  HeldJob.Effort effort() {
+    return new HeldJob.Effort(permit.timeWorked().toMillis(), computing && permit.waitsForCore());
+  }
+
   JobProgress progress() {
     return progress;
   }

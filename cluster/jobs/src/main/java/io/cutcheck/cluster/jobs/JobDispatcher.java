@@ -141,12 +141,12 @@ public final class JobDispatcher implements JobHolder {
     Phase phase = job.phase();
     if (phase != Phase.RUNNING
         || !(executor.attemptAt(job.id()).orElse(null) instanceof JobAttempt attempt)) {
-      return new HeldJob(job.id(), job.since(), phase, null);
+      return new HeldJob(job.id(), job.since(), phase, null, HeldJob.Effort.NONE);
     }
     if (attempt.isLong()) {
       phase = attempt.isOutranked() ? Phase.PAUSED : Phase.LONG;
     }
-    return new HeldJob(job.id(), job.since(), phase, attempt.progress());
+    return new HeldJob(job.id(), job.since(), phase, attempt.progress(), attempt.effort());
   }
 
   /** Whether an attempt at it has been admitted, and has not yet published what it found. */

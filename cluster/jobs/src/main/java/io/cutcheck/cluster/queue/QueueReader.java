@@ -34,7 +34,7 @@ final class QueueReader {
   private static final Duration REST_A_LINE = Duration.ofNanos(100_000);
 
   private static final int LEAST_HEADS = 512;
-  private static final int MOST_HELD_BACK = 20_000;
+
   private static final int MOST_CURSORS = 40_000;
   private static final int MOST_REPORTED = 100;
 
@@ -91,7 +91,6 @@ final class QueueReader {
 
   private boolean isAnyShort() {
     return !queue.isHearing()
-        && queue.heldBack() < MOST_HELD_BACK
         && unread.entrySet().stream()
             .anyMatch(
                 it ->
@@ -113,10 +112,7 @@ final class QueueReader {
           asked.add(new QueueQueries.Cursor(line.origin, line.batch, last, waiting));
         });
     List<QueueQueries.Head> heads =
-        catalog.readRecent(
-            new QueueQueries.Heads(
-                asked,
-                queue.heldBack() < MOST_HELD_BACK ? Math.max(LEAST_HEADS, 2 * queue.reach()) : 0));
+        catalog.readRecent(new QueueQueries.Heads(asked, Math.max(LEAST_HEADS, 2 * queue.reach())));
     unread.clear();
     for (QueueQueries.Head head : heads) {
       var line = new LineName(head.origin(), head.line());

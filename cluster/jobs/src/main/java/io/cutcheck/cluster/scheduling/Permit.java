@@ -35,6 +35,7 @@ public final class Permit implements SafePoint, AutoCloseable {
   final ServiceHistory history;
   final Protection protection;
   final long requestedAtNanos;
+  final WorkMeter meter = new WorkMeter();
 
   volatile boolean acknowledges;
   volatile WorkClass workClass;
@@ -199,6 +200,16 @@ public final class Permit implements SafePoint, AutoCloseable {
   /** Whether the scheduler wants the memory back. The work should then ask for a new permit. */
   public boolean isPreempted() {
     return stop == Stop.PREEMPTED;
+  }
+
+  /** The computing that the system has really given it. */
+  public Duration timeWorked() {
+    return meter.total();
+  }
+
+  /** Whether it stands at a safe point, because other work has the cores. */
+  public boolean waitsForCore() {
+    return !running;
   }
 
   /** The core time that the present question has had. */

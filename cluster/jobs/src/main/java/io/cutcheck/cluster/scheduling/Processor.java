@@ -2,6 +2,8 @@ package io.cutcheck.cluster.scheduling;
 
 import io.cutcheck.query.meter.SafePoint;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** What a node's heavy work runs on. Tests replace it with one that spends virtual time. */
 public interface Processor {
@@ -28,6 +30,14 @@ public interface Processor {
 
   /** How much computing this process has really been given so far. */
   Duration timeGiven();
+
+  /**
+   * Tells any thread how many nanoseconds of computing the calling one has been given. Empty where
+   * the system does not say.
+   */
+  default Optional<LongSupplier> clockOfThisThread() {
+    return Optional.empty();
+  }
 
   /** How much of each core has so far gone to all else in this process, such as copying files. */
   Duration timeServing();

@@ -11,11 +11,13 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -98,6 +100,14 @@ final class SystemProcessor implements Processor {
   @Override
   public Duration timeGiven() {
     return Duration.ofNanos(SYSTEM_BEAN.getProcessCpuTime());
+  }
+
+  @Override
+  public Optional<LongSupplier> clockOfThisThread() {
+    long thread = Thread.currentThread().threadId();
+    return THREADS.isThreadCpuTimeSupported()
+        ? Optional.of(() -> THREADS.getThreadCpuTime(thread))
+        : Optional.empty();
   }
 
   @Override

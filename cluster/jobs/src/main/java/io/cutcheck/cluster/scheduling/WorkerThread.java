@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Runs one piece of heavy work on a thread of the {@link Processor}, under its {@link Permit}. */
 public final class WorkerThread {
@@ -84,8 +85,14 @@ public final class WorkerThread {
         new FutureTask<>(
             () -> {
               permit.reach();
-              return ScopedValue.where(OWN_SAFE_POINT, processor.safePoint(permit))
-                  .call(work::call);
+              LongSupplier clock = processor.clockOfThisThread().orElse(permit.clock::nanoTime);
+              permit.meter.start(clock);
+              try {
+                return ScopedValue.where(OWN_SAFE_POINT, processor.safePoint(permit))
+                    .call(work::call);
+              } finally {
+                permit.meter.end(clock);
+              }
             });
     var ended = new CountDownLatch(1);
     processor.start(

@@ -25,10 +25,18 @@ final class ModelWorker implements JobHolder, SearchSharing {
     JobRecord job;
     long sinceNanos;
     double left;
+    double worked;
     boolean begun;
   }
 
   double speed = 1;
+
+  /** Whether it knows when it is slow. */
+  boolean notices = true;
+
+  /** The phase in which its jobs come to a stop, or null. It goes on calling the leader. */
+  HeldJob.Phase hangsIn;
+
   private final SimulatedFarm farm;
   private final BackgroundTasks tasks;
   private final Clock clock;
@@ -53,7 +61,7 @@ final class ModelWorker implements JobHolder, SearchSharing {
 
   /** It finds out as the real one does, by working for a while. */
   boolean isSlow() {
-    return slow;
+    return slow && notices;
   }
 
   @Override
@@ -104,11 +112,21 @@ final class ModelWorker implements JobHolder, SearchSharing {
   @Override
   public List<HeldJob> held() {
     return held.values().stream()
-        .map(it -> new HeldJob(it.job.id(), it.job.claim().since(), phaseOf(it), null))
+        .map(
+            it ->
+                new HeldJob(
+                    it.job.id(),
+                    it.job.claim().since(),
+                    phaseOf(it),
+                    null,
+                    new HeldJob.Effort((long) (1000 * it.worked), false)))
         .toList();
   }
 
   private HeldJob.Phase phaseOf(Held job) {
+    if (job.begun && hangsIn != null) {
+      return hangsIn;
+    }
     if (job.begun) {
       return job.left > 1e9 ? HeldJob.Phase.LONG : HeldJob.Phase.RUNNING;
     }
@@ -143,9 +161,14 @@ final class ModelWorker implements JobHolder, SearchSharing {
       farm.begun.add(job.job.id());
       job.begun = true;
     }
+    if (hangsIn != null) {
+      clock.sleep(SLICE);
+      return;
+    }
     double step = Math.min(job.left, speed * SLICE.toMillis() / 1000);
     clock.sleep(Duration.ofNanos(1 + (long) (step / speed * 1e9)));
     job.left -= step;
+    job.worked += step;
     worked += step / speed;
     if (worked >= 0.4) {
       slow = speed < 1.0 / 3;

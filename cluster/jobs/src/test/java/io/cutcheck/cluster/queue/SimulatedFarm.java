@@ -92,6 +92,10 @@ final class SimulatedFarm {
   }
 
   void start(String id, long memoryBytes) throws InterruptedException {
+    start(id, new Capacity(Capacity.Kind.WORKER, 1, memoryBytes, false));
+  }
+
+  void start(String id, Capacity capacity) throws InterruptedException {
     SimulatedNode node = cluster.start(id, "");
     if (KEEPERS.contains(id)) {
       LeaderRoute route = cluster.leadership().routeOf(node);
@@ -111,7 +115,7 @@ final class SimulatedFarm {
             worker,
             worker::isSlow,
             node.tasks())
-        .start(() -> Optional.of(new Capacity(Capacity.Kind.WORKER, 1, memoryBytes, false)));
+        .start(() -> Optional.of(capacity));
   }
 
   /** It keeps to one node until that fails. */

@@ -236,12 +236,19 @@ class UnvalidatedRunsTest {
   }
 
   @Test
+  void aValidationWaitsInTheLineOfItsRunsBatch() {
+    send("r", "logs", "b", null, null);
+    assertThat(client.checks()).singleElement().extracting(it -> it.claim().line()).isEqualTo("b");
+  }
+
+  @Test
   void aFaultyRunThatASmallMachineHasReadInPartGetsTheRejectionOfALargerOne() {
     var large = new NodeLimits(10, 10, 10, 10, 5000);
     client.run(new NodeLimits.Announce("n1", large));
     send("r", BAD, "b", SUITE, null);
     CheckId job = client.checks().getFirst().id();
-    JsonNode inPart = JsonNodeFactory.instance.arrayNode().add(MALFORMED.get(0)).add(NO_MEMORY.get(0));
+    JsonNode inPart =
+        JsonNodeFactory.instance.arrayNode().add(MALFORMED.get(0)).add(NO_MEMORY.get(0));
 
     client.run(new Validate(Validation.rejected(job, Client.blob(BAD), inPart, Client.LIMITS)));
     assertThat(rejections("b")).isEmpty();

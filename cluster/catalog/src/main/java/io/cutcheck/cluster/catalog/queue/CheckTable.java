@@ -97,7 +97,7 @@ public final class CheckTable {
     CheckRow old = get(tx, id).orElse(null);
     CheckRow check =
         changed.hasJob() && (changed.claim().since() == 0 || isNewlyCancelled(old, changed))
-            ? changed.with(changed.claim().queued(changed.wishes().firstAsker(), tx.position()))
+            ? changed.with(changed.claim().queued(lineOf(run, changed), tx.position()))
             : changed;
     CHECKS.put(tx, check, id.runId(), id.name());
     moveJob(tx, id, old == null ? null : old.claim(), check.claim());
@@ -174,6 +174,13 @@ public final class CheckTable {
     FileTable.use(tx, use(check.id()), check.report(), null);
     QuerySpace.add(tx, check, -1);
     CHECKS.delete(tx, check.id().runId(), check.id().name());
+  }
+
+  /** Nobody asks for a validation, so it waits with its run's batch. */
+  private static String lineOf(RunRow run, CheckRow check) {
+    return ValidationJob.is(check.id()) && !run.batches().isEmpty()
+        ? run.batches().getFirst()
+        : check.wishes().firstAsker();
   }
 
   /** Such a job goes on only to restore a lost report, so whoever holds it must begin again. */
