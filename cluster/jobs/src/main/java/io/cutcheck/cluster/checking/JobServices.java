@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.checking;
 
+import io.cutcheck.cluster.jobs.ReportRoom;
+
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -59,7 +61,7 @@ public record JobServices(
     SearchBoard board,
     VerdictPublisher verdicts,
     CheckpointStore checkpoints,
-    CheckWaits waits,
+    CheckWaits waits, ReportRoom room,
     BackgroundTasks tasks) {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
 
@@ -82,10 +84,7 @@ public record JobServices(
     var suites = new SuiteCache(catalog);
 
     var dispatcher = new AtomicReference<JobDispatcher>();
-    var reports =
-        new ReportWriter(
-            catalog,
-            store,
+    var room = new ReportRoom(catalog, store, () -> peers.workers().size(), clock); var reports = new ReportWriter(catalog, store, room,
             tasks,
             () ->
                 dispatcher.get().waitingSmallCost() > 0
@@ -158,7 +157,7 @@ public record JobServices(
         board,
         publisher,
         checkpoints,
-        new CheckWaits(catalog, peers, queue, executor, clock),
+        new CheckWaits(catalog, peers, queue, executor, clock), room,
         tasks);
   }
 

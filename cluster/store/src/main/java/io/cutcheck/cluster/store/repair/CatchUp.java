@@ -118,7 +118,7 @@ public final class CatchUp {
    */
   private List<FileRow> stillOwed(List<FileName> files) throws IOException {
     boolean drains = views.recent(null).drains(peers.self().id());
-    long room = scratch.freeBytes();
+    long room = scratch.bytesAboveReserve();
     List<FileRow> rows =
         survey.catalog().readRecent(FilePage.ReadNamed.of(files)).stream()
             .filter(row -> !drains && room >= row.blob().bytes() && lacks(row))

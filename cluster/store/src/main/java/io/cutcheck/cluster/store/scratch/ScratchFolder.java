@@ -49,7 +49,7 @@ public final class ScratchFolder {
   private final long reserveBytes;
   private final DiskActivity activity;
 
-  private final AtomicLong names = new AtomicLong();
+  private final AtomicLong names = new AtomicLong(); private volatile long owedBytes;
 
   /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
   public ScratchFolder(Path folder, long reserveBytes, Clock clock) throws IOException {
@@ -104,8 +104,18 @@ public final class ScratchFolder {
     return reserveBytes;
   }
 
+  /** Keeps so much from new runs, beside the reserve, for the reports of those that are queued. */
+  public void setOwedBytes(long bytes) {
+    owedBytes = bytes;
+  }
+
   /** Room for new runs. */
   public long freeBytes() {
+    return Math.max(0, bytesAboveReserve() - owedBytes);
+  }
+
+  /** Room for the copies of runs that are acknowledged already. */
+  public long bytesAboveReserve() {
     try {
       return Math.max(0, volume.getUsableSpace() - reserveBytes);
     } catch (IOException e) {
