@@ -6,8 +6,8 @@
 
 **Cause.** The list of machines to avoid was cleared whenever the job proved long, and held only eight.
 
-**Fix.** A failure is forgotten only once every sound machine that the job fits has had it.
+**Fix.** A failure is forgotten only once every sound machine that the job fits has had it. After two, a node gets the job.
 
-**Test.** `UnevenFarmTest.aLongJobAtWhichEveryWorkerFailsComesToANode`, which forces the order.
+**Test.** `UnevenFarmTest.aLongJobAtWhichTwoWorkersFailComesToANode`, which forces the order.
 
-**Cost.** With many such workers the job tries each, with the pauses of a job that is set aside. A new leader forgets the list.
+**Cost.** A new leader forgets the list.

@@ -1,7 +1,5 @@
 package io.cutcheck.cluster.checking;
 
-import io.cutcheck.cluster.jobs.ReportRoom;
-
 import io.cutcheck.check.CheckOptions;
 import io.cutcheck.check.DiskSpill;
 import io.cutcheck.cluster.catalog.Catalog;
@@ -11,6 +9,7 @@ import io.cutcheck.cluster.jobs.CheckingSettings;
 import io.cutcheck.cluster.jobs.CheckpointStore;
 import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
+import io.cutcheck.cluster.jobs.ReportRoom;
 import io.cutcheck.cluster.jobs.ReportWriter;
 import io.cutcheck.cluster.jobs.RunLogs;
 import io.cutcheck.cluster.jobs.SuiteCache;
@@ -61,7 +60,8 @@ public record JobServices(
     SearchBoard board,
     VerdictPublisher verdicts,
     CheckpointStore checkpoints,
-    CheckWaits waits, ReportRoom room,
+    CheckWaits waits,
+    ReportRoom room,
     BackgroundTasks tasks) {
   private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
 
@@ -84,7 +84,12 @@ public record JobServices(
     var suites = new SuiteCache(catalog);
 
     var dispatcher = new AtomicReference<JobDispatcher>();
-    var room = new ReportRoom(catalog, store, () -> peers.workers().size(), clock); var reports = new ReportWriter(catalog, store, room,
+    var room = new ReportRoom(catalog, store, () -> peers.workers().size(), clock);
+    var reports =
+        new ReportWriter(
+            catalog,
+            store,
+            room,
             tasks,
             () ->
                 dispatcher.get().waitingSmallCost() > 0
@@ -157,7 +162,8 @@ public record JobServices(
         board,
         publisher,
         checkpoints,
-        new CheckWaits(catalog, peers, queue, executor, clock), room,
+        new CheckWaits(catalog, peers, queue, executor, clock),
+        room,
         tasks);
   }
 

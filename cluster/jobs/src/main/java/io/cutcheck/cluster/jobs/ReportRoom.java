@@ -1,39 +1,25 @@
 package io.cutcheck.cluster.jobs;
 
-import org.slf4j.LoggerFactory;
-
-import org.slf4j.Logger;
-
-import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
-
-import io.cutcheck.cluster.common.Clock;
-
-import io.cutcheck.cluster.common.Unavailable;
-
-import io.cutcheck.cluster.common.BackgroundTasks;
-
-import io.cutcheck.cluster.queue.QueueQueries;
-
-import io.cutcheck.cluster.store.scratch.ScratchFolder;
-
-import io.cutcheck.cluster.store.RunStore;
-
 import io.cutcheck.cluster.catalog.Catalog;
-
-import java.util.concurrent.atomic.AtomicLong;
-
-import java.util.function.IntSupplier;
-
-import java.util.List;
-
+import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
+import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps room on this node's disk for its share of the reports that the queued jobs will write, so
  * that uploads are refused while every acknowledged run can still get its verdicts.
  */
 public final class ReportRoom {
-  private static final Logger LOG = LoggerFactory.getLogger(ReportRoom.class); private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(ReportRoom.class);
+  private static final Duration LOOK_EVERY = Duration.ofMillis(100);
   private static final Duration WHILE_TIGHT = Duration.ofSeconds(1);
   private static final Duration OTHERWISE = Duration.ofSeconds(30);
 
@@ -56,8 +42,10 @@ public final class ReportRoom {
   private final IntSupplier nodes;
   private final Clock clock;
   private final AtomicLong usualBytes = new AtomicLong();
+
   /** Those whose reports are to lie on this disk. */
-private double jobs;
+  private double jobs;
+
   private long roomWhenRead = Long.MAX_VALUE;
   private long readAtNanos;
 
@@ -85,12 +73,19 @@ private double jobs;
   void review() {
     ScratchFolder disk = store.scratch();
     long room = disk.bytesAboveReserve();
-    boolean isDue = roomWhenRead - room > roomWhenRead / READ_EACH_PART
-        || clock.hasElapsed(jobs > 0 && disk.freeBytes() <= room / 2 ? WHILE_TIGHT : OTHERWISE, readAtNanos);
+    boolean isDue =
+        roomWhenRead - room > roomWhenRead / READ_EACH_PART
+            || clock.hasElapsed(
+                jobs > 0 && disk.freeBytes() <= room / 2 ? WHILE_TIGHT : OTHERWISE, readAtNanos);
     if (isDue && catalog.position() > 0) {
       roomWhenRead = room;
       readAtNanos = clock.nanoTime();
-      try { double share = Math.min(1, (double) store.copies() / Math.max(1, nodes.getAsInt())); jobs = share * catalog.readRecent(new ClusterOverview()).jobs(); } catch (Unavailable e) { LOG.debug("the backlog is taken to be as it was", e); }
+      try {
+        double share = Math.min(1, (double) store.copies() / Math.max(1, nodes.getAsInt()));
+        jobs = share * catalog.readRecent(new ClusterOverview()).jobs();
+      } catch (Unavailable e) {
+        LOG.debug("the backlog is taken to be as it was", e);
+      }
     }
     long usual = usualBytes.get();
     long each = MARGIN * (usual == 0 ? GUESSED_BYTES : usual) + BYTES_BESIDE;

@@ -38,7 +38,8 @@ public final class ReportWriter {
       JobRecord job, byte[] report, Findings findings, List<Long> costs, Validation validation) {}
 
   private final Catalog catalog;
-  private final RunStore store; private final ReportRoom room;
+  private final RunStore store;
+  private final ReportRoom room;
   private final BackgroundTasks tasks;
   private final GroupCommit<Entry, Written> groups;
 
@@ -46,7 +47,12 @@ public final class ReportWriter {
    * @param expectsMore whether further checks of small runs are about to end on this node
    */
   public ReportWriter(
-      Catalog catalog, RunStore store, ReportRoom room, BackgroundTasks tasks, BooleanSupplier expectsMore) { this.room = room;
+      Catalog catalog,
+      RunStore store,
+      ReportRoom room,
+      BackgroundTasks tasks,
+      BooleanSupplier expectsMore) {
+    this.room = room;
     this.catalog = catalog;
     this.store = store;
     this.tasks = tasks;
@@ -60,7 +66,8 @@ public final class ReportWriter {
   Written write(JobRecord job, Report report, Findings findings, Validation validation)
       throws IOException, InterruptedException {
     var entry = new Entry(job, report.toBytes(), findings, QuestionCosts.of(report), validation);
-    room.noteReport(entry.report.length); boolean shares =
+    room.noteReport(entry.report.length);
+    boolean shares =
         report.isFinal()
             && job.id().isSuite()
             && job.hasSmallLogs()

@@ -1,26 +1,20 @@
 package io.cutcheck.cluster.jobs;
 
-import org.junit.jupiter.api.io.TempDir;
-
-import org.junit.jupiter.api.Test;
-
-import java.util.List;
-
-import java.nio.file.Path;
-
-import io.cutcheck.cluster.store.RunStore;
-
-import io.cutcheck.cluster.catalog.check.JobOrigin;
-
-import io.cutcheck.cluster.catalog.check.JobClaim;
-
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import io.cutcheck.cluster.catalog.check.JobClaim;
+import io.cutcheck.cluster.catalog.check.JobOrigin;
+import io.cutcheck.cluster.store.RunStore;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReportRoomTest {
   @Test
-  void uploadsAreRefusedWhileTheQueuedJobsNeedTheDiskForTheirReports(@TempDir Path folder) throws Exception {
+  void uploadsAreRefusedWhileTheQueuedJobsNeedTheDiskForTheirReports(@TempDir Path folder)
+      throws Exception {
     try (var node = LoneNode.start(folder)) {
       node.rows().addSuite("suite", "", 2);
       for (String run : List.of("a", "b", "c", "d")) {
@@ -34,7 +28,8 @@ class ReportRoomTest {
       room.review();
 
       assertThatThrownBy(() -> node.addRun("refused", "logs")).hasMessageContaining("disk is full");
-      assertThat(store.save("a", node.rows().run("a").logs(), new byte[9]).blob().bytes()).isEqualTo(9);
+      assertThat(store.save("a", node.rows().run("a").logs(), new byte[9]).blob().bytes())
+          .isEqualTo(9);
 
       var ofMany = new ReportRoom(node.catalog(), store, () -> 100, node.tasks().clock());
       ofMany.noteReport(store.scratch().bytesAboveReserve() / 2);

@@ -56,7 +56,8 @@ class VerdictPublisherTest {
   void recordAJob(@TempDir Path folder) throws Exception {
     node = LoneNode.start(folder);
     catalog = node.catalog();
-    var room = new ReportRoom(catalog, node.store(), () -> 1, node.tasks().clock()); var writer = new ReportWriter(catalog, node.store(), room, node.tasks(), () -> false);
+    var room = new ReportRoom(catalog, node.store(), () -> 1, node.tasks().clock());
+    var writer = new ReportWriter(catalog, node.store(), room, node.tasks(), () -> false);
     publisher = new VerdictPublisher(catalog, node.store(), writer, new SimpleMeterRegistry());
     node.addRun("run", "logs");
     node.rows().addSuite("suite", "", 2);

@@ -130,7 +130,7 @@ class UnevenFarmTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 12})
-  void aLongJobAtWhichEveryWorkerFailsComesToANode(int workers) {
+  void aLongJobAtWhichTwoWorkersFailComesToANode(int workers) {
     var queue = new LeaseQueue(0, () -> 1);
     queue.hear(call("node", 1, NODE, List.of()));
     for (int at = 0; at < workers; at++) {
@@ -139,7 +139,7 @@ class UnevenFarmTest {
     queue.advance(Duration.ZERO);
     Ticket job = ticket(1, 1);
     queue.add(job);
-    for (int failed = 0; failed < workers; failed++) {
+    for (int failed = 0; failed < 2; failed++) {
       queue.assign();
       Taker holder = queue.leaseOf(job.check()).orElseThrow().taker;
       assertThat(holder.name).startsWith("w");
@@ -151,6 +151,25 @@ class UnevenFarmTest {
     }
     queue.assign();
     assertThat(queue.leaseOf(job.check()).orElseThrow().taker.name).isEqualTo("node");
+  }
+
+  @Test
+  void aJobThatHasLackedMemoryGoesOnlyWhereItHasAsMuchAsOnAnyNode() {
+    var queue = new LeaseQueue(0, () -> 1);
+    queue.hear(call("node", 1, NODE, List.of()));
+    queue.hear(call("small", 1, new Capacity(Capacity.Kind.WORKER, 8, 1000, false), List.of()));
+    queue.advance(Duration.ZERO);
+    queue.setMostMemoryOfNodes(5000);
+    Ticket fresh = ticket(1, 1);
+    JobClaim failed =
+        fresh.claim().withAttempts(1, "q: " + new OutOfMemoryError("Java heap space"));
+    var again = new Ticket(ticket(2, 1).check(), failed, 1, 1, 1, List.of());
+    List.of(fresh, again).forEach(queue::add);
+    queue.assign();
+
+    assertThat(
+            Stream.of(fresh, again).map(it -> queue.leaseOf(it.check()).orElseThrow().taker.name))
+        .containsExactly("small", "node");
   }
 
   @Test

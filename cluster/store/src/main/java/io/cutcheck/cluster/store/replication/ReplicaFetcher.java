@@ -179,7 +179,9 @@ public final class ReplicaFetcher {
     }
     // A folder is no sign that the run is here, since a report alone may have made it.
     boolean mayUseReserve = request.owed() || Files.exists(disk.folders().path(file));
-    boolean isRepair = request.mode() == HoldRequest.Mode.REPAIR || request.mode() == HoldRequest.Mode.PACED_REPAIR;
+    boolean isRepair =
+        request.mode() == HoldRequest.Mode.REPAIR
+            || request.mode() == HoldRequest.Mode.PACED_REPAIR;
     long room = isRepair ? scratch.bytesAboveReserve() : scratch.freeBytes();
     if (!mayUseReserve && room < wanted.blob().bytes()) {
       throw new Unavailable("this node's disk is full");

@@ -49,7 +49,8 @@ public final class ScratchFolder {
   private final long reserveBytes;
   private final DiskActivity activity;
 
-  private final AtomicLong names = new AtomicLong(); private volatile long owedBytes;
+  private final AtomicLong names = new AtomicLong();
+  private volatile long owedBytes;
 
   /** A negative reserve means a tenth of the disk, and at most 1 GiB. */
   public ScratchFolder(Path folder, long reserveBytes, Clock clock) throws IOException {
