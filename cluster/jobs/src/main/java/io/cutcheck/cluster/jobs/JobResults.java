@@ -9,6 +9,13 @@ import java.util.Optional;
 
 /** Where a job's verdicts go: into the store and the catalog, or from a worker to a node. */
 public interface JobResults {
+  /** Offering the result again would not help, so its job goes back at once. */
+  final class Undeliverable extends IOException {
+    public Undeliverable(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   /** For how long a finished result is worth offering again, before its job goes back. */
   Duration patience();
 

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The logs of a worker's jobs. Each is fetched while an earlier job still computes, from the bucket
- * or else a replica chosen at random, and is accepted only if it has its hash.
+ * or else a replica chosen at random, and is accepted only if it has its hash. It is let go once it has been read, so a job that is paused keeps no logs here, and fetches them again.
  */
 final class FetchedLogs implements RunLogs {
   private static final Logger LOG = LoggerFactory.getLogger(FetchedLogs.class);
@@ -114,31 +114,30 @@ final class FetchedLogs implements RunLogs {
 
   @Override
   public <T> T read(FileSlice logs, RunStore.CopyReader<T> reader) throws IOException {
-    Copy copy = await(logs);
-    if (copy.file == null) {
-      try (HashedFile file =
-          scratch.spool(new ByteArrayInputStream(copy.bytes), copy.bytes.length)) {
-        return file.read(reader::read);
-      }
-    }
-    try {
-      return copy.file.read(reader::read);
-    } catch (IOException e) {
-      copies.remove(logs);
-      copy.file.close();
-      throw e;
+    Copy copy = claim(logs);
+    try (HashedFile file = copy.file == null ? scratch.spool(new ByteArrayInputStream(copy.bytes), copy.bytes.length) : copy.file) {
+      return file.read(reader::read);
     }
   }
 
   @Override
   public byte[] bytes(FileSlice logs) throws IOException {
-    Copy copy = await(logs);
-    return copy.file == null ? copy.bytes : copy.file.read(Files::readAllBytes);
+    return isSmall(logs) ? claim(logs).bytes : read(logs, Files::readAllBytes);
   }
 
-  private Copy await(FileSlice logs) throws IOException {
+  /** The copy is the caller's own. Of two jobs of one run, the second fetches another. */
+  private Copy claim(FileSlice logs) throws IOException {
+    while (true) {
+      Future<Copy> coming = prefetch(logs);
+      Copy copy = await(coming);
+      if (copies.remove(logs, coming)) {
+        return copy;
+      }
+    }
+  }
+
+  private Copy await(Future<Copy> copy) throws IOException {
     try {
-      Future<Copy> copy = prefetch(logs);
       for (int step = 0; step < EXCUSED_STEPS; step++) {
         try {
           return copy.get(STEP.toMillis(), TimeUnit.MILLISECONDS);

@@ -140,8 +140,10 @@ final class NodeLink {
     var connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
     if (connection instanceof HttpsURLConnection secure) {
       Optional.ofNullable(tls).ifPresent(secure::setSSLSocketFactory);
-      Optional.ofNullable(settings.token())
-          .ifPresent(token -> secure.setRequestProperty("Authorization", "Bearer " + token));
+    }
+    // A node that another has named gets the token only if that is safe, or no less so than the user chose.
+    if (settings.token() != null && (connection instanceof HttpsURLConnection || servers.contains(node))) {
+      connection.setRequestProperty("Authorization", "Bearer " + settings.token());
     }
     connection.setRequestProperty(WorkApi.ENGINE_HEADER, Report.ENGINE);
     if (request.pass != null) {
@@ -159,8 +161,9 @@ final class NodeLink {
     }
     int status = connection.getResponseCode();
     if (status >= 300) {
-      String why = "HTTP " + status + detail(connection);
-      throw status < 500
+      Optional<String> detail = detail(connection);
+      String why = "HTTP " + status + detail.map(", "::concat).orElse("");
+      throw isRefusal(status, detail.isPresent())
           ? new Refused(node + " refuses this worker: " + why)
           : new Busy(node + ": " + why);
     }
@@ -169,11 +172,20 @@ final class NodeLink {
     }
   }
 
-  private static String detail(HttpURLConnection failed) {
+  /** A gateway limits rates, and answers 404 or redirects while it has no route to the nodes. */
+  private static boolean isRefusal(int status, boolean isOfANode) {
+    return switch (status) {
+      case 401, 403, 413 -> true;
+      case 408, 429 -> false;
+      default -> isOfANode && status < 500;
+    };
+  }
+
+  private static Optional<String> detail(HttpURLConnection failed) {
     try (InputStream in = failed.getErrorStream()) {
-      return in == null ? "" : ", " + CatalogCodec.MAPPER.readTree(in).path("detail").asText();
+      return in == null ? Optional.empty() : Optional.ofNullable(CatalogCodec.MAPPER.readTree(in).path("detail").textValue());
     } catch (IOException notOneOfOurs) {
-      return "";
+      return Optional.empty();
     }
   }
 }

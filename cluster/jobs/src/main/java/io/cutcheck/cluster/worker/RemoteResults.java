@@ -31,10 +31,15 @@ record RemoteResults(NodeLink nodes, Passes passes) implements JobResults, Check
 
   @Override
   public void deliver(JobRecord before, Report result, Validation validation) throws IOException {
-    call(
-        before.id(),
-        WorkApi.REPORT,
-        CatalogCodec.write(new WorkApi.Result(before.inputs(), result.toBytes(), validation)));
+    byte[] body = new WorkApi.Result(before.inputs(), result.toBytes(), validation).toBytes();
+    if (body.length > Checksummed.MOST_BYTES - Integer.BYTES) {
+      throw new Undeliverable("a report of " + body.length + " bytes is for a node to make", null);
+    }
+    try {
+      call(before.id(), WorkApi.REPORT, body);
+    } catch (NodeLink.Refused e) {
+      throw new Undeliverable(e.getMessage(), e);
+    }
   }
 
   @Override

@@ -1,5 +1,13 @@
 package io.cutcheck.cluster.worker;
 
+import io.cutcheck.cluster.catalog.CatalogCodec;
+
+import java.io.IOException;
+
+import java.util.Arrays;
+
+import java.nio.ByteBuffer;
+
 import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.queue.Grant;
@@ -48,6 +56,21 @@ public final class WorkApi {
       if (inputs == null) {
         throw new IllegalArgumentException("a result must name its logs and questions");
       }
+    }
+
+    /** The length of the rest as JSON, that, and then the report as it is. */
+    byte[] toBytes() {
+      byte[] rest = CatalogCodec.write(new Result(inputs, null, validation));
+      return ByteBuffer.allocate(Integer.BYTES + rest.length + report.length).putInt(rest.length).put(rest).put(report).array();
+    }
+
+    public static Result parse(byte[] bytes) throws IOException {
+      int length = bytes.length < Integer.BYTES ? -1 : ByteBuffer.wrap(bytes).getInt();
+      if (length < 0 || length > bytes.length - Integer.BYTES
+          || !(CatalogCodec.MAPPER.readValue(bytes, Integer.BYTES, length, Result.class) instanceof Result rest)) {
+        throw new IllegalArgumentException("it is no result");
+      }
+      return new Result(rest.inputs, Arrays.copyOfRange(bytes, Integer.BYTES + length, bytes.length), rest.validation);
     }
   }
 }

@@ -195,7 +195,7 @@ public final class WorkerRoutes {
   /** Nothing but the verdicts is taken from the worker. The job is read here. */
   private void publish(HttpCall call, PassSigner.Scope scope)
       throws IOException, InterruptedException {
-    WorkApi.Result result = CatalogCodec.MAPPER.readValue(body(call), WorkApi.Result.class);
+    WorkApi.Result result = WorkApi.Result.parse(body(call));
     Report report = Report.parse(result.report());
     if (JobRecord.recent(catalog, scope.job())
             .filter(it -> it.mayBeOf(result.inputs()))

@@ -43,7 +43,8 @@ public record SelectedRows(
                   selection,
                   options,
                   row -> {
-                    if (rows.length() > MOST_CHARACTERS) {
+                    long texts = row.stream().mapToLong(it -> it instanceof String text ? text.length() : 0).sum();
+ if (rows.length() + texts > MOST_CHARACTERS) {
                       throw new Full();
                     }
                     rows.add(SelectRequest.toJson(row));

@@ -1,0 +1,31 @@
+package io.cutcheck.cluster.reports;
+
+import org.junit.jupiter.api.Test;
+
+import java.util.Map;
+
+import io.cutcheck.check.CheckOptions;
+
+import io.cutcheck.query.SelectRequest;
+
+import io.cutcheck.trace.RunSource;
+
+import io.cutcheck.trace.Traces;
+
+import io.cutcheck.trace.Trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SelectedRowsTest {
+  @Test
+  void oneWideRowCountsAgainstTheLimitBeforeItIsWritten() throws Exception {
+    String log = "{\"init\":{\"s\":\"" + "x".repeat(100_000) + "\"}}\n";
+    Trace trace = Traces.read(RunSource.ofLogs("run", Map.of("a.jsonl", log)));
+    var select = new SelectRequest("(" + "p.s,".repeat(99) + "p.s) for p in procs", null);
+
+    SelectedRows found = SelectedRows.of(trace, select.question(1_000_000), CheckOptions.DEFAULT);
+
+    assertThat(found.rows().length()).isEqualTo("[]".length());
+    assertThat(found.incomplete()).isPresent();
+  }
+}
