@@ -105,6 +105,20 @@ def test_workers_scale_by_the_backlog_and_are_no_nodes(accepted):
     assert not objects["Service"]["spec"]["selector"].items() <= labels.items()
 
 
+def test_workers_get_the_bucket_only_with_a_right_of_their_own():
+    values, only = "credentialsSecret=credentials,workers.replicas=1,bucket.store=s3://runs,bucket.secret=writer", "--show-only=templates/workers.yaml"
+    assert "--store" not in render(values, only)
+    text = render(values + ",workers.bucketSecret=reader", only)
+    assert "--store=s3://runs" in text
+    assert 'secretRef: {name: "reader"}' in text
+    assert "writer" not in text
+
+
+def test_pods_pause_by_themselves_where_the_controller_does_not_wait():
+    assert "preStop" in render("credentialsSecret=credentials", "--kube-version=1.33.4")
+    assert "preStop" not in render("credentialsSecret=credentials", "--kube-version=1.34.0")
+
+
 def test_only_the_first_install_founds_a_cluster():
     assert "kind: Job" in render("credentialsSecret=credentials")
     assert "kind: Job" not in render("credentialsSecret=credentials", "--is-upgrade")

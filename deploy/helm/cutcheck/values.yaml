@@ -57,7 +57,11 @@ workers:
   jobsACore: 10
   cores: 1
   memory: 4Gi
+  # With either of these they read logs straight from the bucket. Give them only the right to read it.
+  bucketSecret: ""
+  serviceAccountName: ""
   # More flags for `cutcheck worker`.
   extraArgs: []
+  extraEnv: []
   nodeSelector: {}
   tolerations: []

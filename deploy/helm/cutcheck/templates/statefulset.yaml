@@ -1,6 +1,8 @@
 {{- if and (gt (int .Values.replicas) 0) (lt (int .Values.replicas) (int .Values.keepers)) }}
 {{- fail "replicas must be at least keepers, or 0 to stop the cluster" }}
 {{- end }}
+{{- /* Before 1.34, the controller ignores minReadySeconds for pods that start in parallel. */}}
+{{- $pausesItself := semverCompare "<1.34.0-0" .Capabilities.KubeVersion.Version }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -20,7 +22,7 @@ spec:
       labels: {{- include "cutcheck.selector" . | nindent 8 }}
     spec:
       # A node that stops first finishes the checks that it has begun.
-      terminationGracePeriodSeconds: 60
+      terminationGracePeriodSeconds: {{ ternary 150 60 $pausesItself }}
       enableServiceLinks: false
       automountServiceAccountToken: false
       {{- with .Values.serviceAccountName }}
@@ -86,6 +88,11 @@ spec:
           {{- with .Values.bucket.secret }}
           envFrom:
             - secretRef: {name: {{ . | quote }}}
+          {{- end }}
+          {{- if $pausesItself }}
+          # It goes on as a member meanwhile, so that the pod before it can get warm.
+          lifecycle:
+            preStop: {exec: {command: [sleep, "90"]}}
           {{- end }}
           ports:
             - {name: https, containerPort: 7700}

@@ -19,6 +19,9 @@ spec:
       terminationGracePeriodSeconds: 30
       enableServiceLinks: false
       automountServiceAccountToken: false
+      {{- with $workers.serviceAccountName }}
+      serviceAccountName: {{ . | quote }}
+      {{- end }}
       imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
       nodeSelector: {{ toJson $workers.nodeSelector }}
       tolerations: {{ toJson $workers.tolerations }}
@@ -39,6 +42,12 @@ spec:
             - --scratch=/var/lib/cutcheck
             - --name=$(POD_NAME)
             - --cores={{ $workers.cores }}
+            {{- if and .Values.bucket.store (or $workers.bucketSecret $workers.serviceAccountName) }}
+            - {{ print "--store=" .Values.bucket.store | quote }}
+            {{- with .Values.bucket.endpoint }}
+            - {{ print "--store-endpoint=" . | quote }}
+            {{- end }}
+            {{- end }}
             {{- range $workers.extraArgs }}
             - {{ . | quote }}
             {{- end }}
@@ -48,6 +57,13 @@ spec:
             # A node's new pod has a new address, and Java would remember the old one for 30 s.
             - name: JAVA_OPTS
               value: -Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1
+            {{- range $workers.extraEnv }}
+            - {{ toJson . }}
+            {{- end }}
+          {{- with $workers.bucketSecret }}
+          envFrom:
+            - secretRef: {name: {{ . | quote }}}
+          {{- end }}
           resources:
             requests: {cpu: {{ $workers.cores | quote }}, memory: {{ $workers.memory | quote }}}
             limits: {memory: {{ $workers.memory | quote }}}

@@ -296,7 +296,9 @@ public final class JobExecutor {
       } catch (IOException e) {
         // A later report has all that one of an attempt which has since ended had.
         boolean isOutdated = wasComputing && !attempt.isComputing();
-        if (isOutdated || e instanceof JobResults.Undeliverable || clock.hasElapsed(attempt.job().hasEnded() ? LONGEST_PAUSE : patience, start)) {
+        if (isOutdated
+            || e instanceof JobResults.Undeliverable
+            || clock.hasElapsed(attempt.job().hasEnded() ? LONGEST_PAUSE : patience, start)) {
           throw e;
         }
         clock.sleep(

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The logs of a worker's jobs. Each is fetched while an earlier job still computes, from the bucket
- * or else a replica chosen at random, and is accepted only if it has its hash. It is let go once it has been read, so a job that is paused keeps no logs here, and fetches them again.
+ * or else a replica chosen at random, and is accepted only if it has its hash. It is let go once it
+ * has been read, so a job that is paused keeps no logs here, and fetches them again.
  */
 final class FetchedLogs implements RunLogs {
   private static final Logger LOG = LoggerFactory.getLogger(FetchedLogs.class);
@@ -115,7 +116,10 @@ final class FetchedLogs implements RunLogs {
   @Override
   public <T> T read(FileSlice logs, RunStore.CopyReader<T> reader) throws IOException {
     Copy copy = claim(logs);
-    try (HashedFile file = copy.file == null ? scratch.spool(new ByteArrayInputStream(copy.bytes), copy.bytes.length) : copy.file) {
+    try (HashedFile file =
+        copy.file == null
+            ? scratch.spool(new ByteArrayInputStream(copy.bytes), copy.bytes.length)
+            : copy.file) {
       return file.read(reader::read);
     }
   }

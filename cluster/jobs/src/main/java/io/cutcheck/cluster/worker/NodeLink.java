@@ -141,8 +141,10 @@ final class NodeLink {
     if (connection instanceof HttpsURLConnection secure) {
       Optional.ofNullable(tls).ifPresent(secure::setSSLSocketFactory);
     }
-    // A node that another has named gets the token only if that is safe, or no less so than the user chose.
-    if (settings.token() != null && (connection instanceof HttpsURLConnection || servers.contains(node))) {
+    // A node that another has named gets the token only if that is safe, or no less so than the
+    // user chose.
+    if (settings.token() != null
+        && (connection instanceof HttpsURLConnection || servers.contains(node))) {
       connection.setRequestProperty("Authorization", "Bearer " + settings.token());
     }
     connection.setRequestProperty(WorkApi.ENGINE_HEADER, Report.ENGINE);
@@ -183,7 +185,9 @@ final class NodeLink {
 
   private static Optional<String> detail(HttpURLConnection failed) {
     try (InputStream in = failed.getErrorStream()) {
-      return in == null ? Optional.empty() : Optional.ofNullable(CatalogCodec.MAPPER.readTree(in).path("detail").textValue());
+      return in == null
+          ? Optional.empty()
+          : Optional.ofNullable(CatalogCodec.MAPPER.readTree(in).path("detail").textValue());
     } catch (IOException notOneOfOurs) {
       return Optional.empty();
     }

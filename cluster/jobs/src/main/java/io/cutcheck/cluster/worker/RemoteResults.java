@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.worker;
 
-import io.cutcheck.cluster.catalog.CatalogCodec;
 import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.job.Validation;

@@ -1,17 +1,13 @@
 package io.cutcheck.cluster.worker;
 
 import io.cutcheck.cluster.catalog.CatalogCodec;
-
-import java.io.IOException;
-
-import java.util.Arrays;
-
-import java.nio.ByteBuffer;
-
 import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.queue.Grant;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** The calls that workers make to nodes. They are no part of the public API. */
@@ -61,16 +57,25 @@ public final class WorkApi {
     /** The length of the rest as JSON, that, and then the report as it is. */
     byte[] toBytes() {
       byte[] rest = CatalogCodec.write(new Result(inputs, null, validation));
-      return ByteBuffer.allocate(Integer.BYTES + rest.length + report.length).putInt(rest.length).put(rest).put(report).array();
+      return ByteBuffer.allocate(Integer.BYTES + rest.length + report.length)
+          .putInt(rest.length)
+          .put(rest)
+          .put(report)
+          .array();
     }
 
     public static Result parse(byte[] bytes) throws IOException {
       int length = bytes.length < Integer.BYTES ? -1 : ByteBuffer.wrap(bytes).getInt();
-      if (length < 0 || length > bytes.length - Integer.BYTES
-          || !(CatalogCodec.MAPPER.readValue(bytes, Integer.BYTES, length, Result.class) instanceof Result rest)) {
+      if (length < 0
+          || length > bytes.length - Integer.BYTES
+          || !(CatalogCodec.MAPPER.readValue(bytes, Integer.BYTES, length, Result.class)
+              instanceof Result rest)) {
         throw new IllegalArgumentException("it is no result");
       }
-      return new Result(rest.inputs, Arrays.copyOfRange(bytes, Integer.BYTES + length, bytes.length), rest.validation);
+      return new Result(
+          rest.inputs,
+          Arrays.copyOfRange(bytes, Integer.BYTES + length, bytes.length),
+          rest.validation);
     }
   }
 }

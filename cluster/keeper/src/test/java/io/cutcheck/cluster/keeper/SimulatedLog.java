@@ -60,6 +60,7 @@ final class SimulatedLog {
   final Map<String, String> zones = new HashMap<>();
   final Set<String> withoutBucket = new HashSet<>();
   final Map<String, Duration> bucketDelays = new HashMap<>();
+  final Set<String> withHungPuts = new HashSet<>();
   final Map<String, List<String>> storeIds = new HashMap<>();
   Optional<Duration> putsAnsweredAfter = Optional.empty();
   InitialRows origin = InitialRows.NONE;
@@ -205,6 +206,10 @@ final class SimulatedLog {
     sleepUpTo(Duration.ofMillis(15));
     if (bucketDelays.get(node.id()) instanceof Duration delay) {
       cluster.clock().sleep(delay);
+    }
+    if ("PUT".equals(verb) && withHungPuts.contains(node.id())) {
+      cluster.clock().sleep(Duration.ofSeconds(30));
+      throw new Unavailable("the bucket did not answer in time");
     }
     if (node.isKilled() || withoutBucket.contains(node.id())) {
       throw new Unavailable("the bucket does not answer");

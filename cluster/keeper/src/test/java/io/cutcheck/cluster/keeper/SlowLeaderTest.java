@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow leader steps down, and slowness that is not the leader's own unseats nobody for long. */
 @Isolated
@@ -97,6 +98,22 @@ class SlowLeaderTest {
           log.nodes.forEach(node -> starve(log, node, () -> cluster.random().nextInt(200)));
 
           assertThat(leadersDuring(log, Duration.ofSeconds(120))).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWhosePutsHangGivesWayUnlessEverybodysDo(boolean forAll) {
+    SimulatedCluster.playMany(
+        4,
+        cluster -> {
+          SimulatedLog log = founded(cluster, Home.BUCKET);
+
+          String first = log.arbiter.leader().orElseThrow();
+          log.withHungPuts.addAll(forAll ? log.nodes : List.of(first));
+          cluster.clients().once("writing", () -> log.execute("n3", new Ledger.Append("e", 0)));
+          cluster.clock().sleep(Duration.ofSeconds(6));
+          assertThat(log.arbiter.leader().orElseThrow().equals(first)).isEqualTo(forAll);
         });
   }
 

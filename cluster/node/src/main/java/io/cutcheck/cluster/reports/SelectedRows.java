@@ -43,8 +43,11 @@ public record SelectedRows(
                   selection,
                   options,
                   row -> {
-                    long texts = row.stream().mapToLong(it -> it instanceof String text ? text.length() : 0).sum();
- if (rows.length() + texts > MOST_CHARACTERS) {
+                    long texts =
+                        row.stream()
+                            .mapToLong(it -> it instanceof String text ? text.length() : 0)
+                            .sum();
+                    if (rows.length() + texts > MOST_CHARACTERS) {
                       throw new Full();
                     }
                     rows.add(SelectRequest.toJson(row));

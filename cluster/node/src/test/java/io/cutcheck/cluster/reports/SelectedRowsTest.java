@@ -1,20 +1,14 @@
 package io.cutcheck.cluster.reports;
 
-import org.junit.jupiter.api.Test;
-
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
-
 import io.cutcheck.query.SelectRequest;
-
 import io.cutcheck.trace.RunSource;
-
-import io.cutcheck.trace.Traces;
-
 import io.cutcheck.trace.Trace;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import io.cutcheck.trace.Traces;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class SelectedRowsTest {
   @Test

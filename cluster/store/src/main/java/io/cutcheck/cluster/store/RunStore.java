@@ -121,6 +121,11 @@ public interface RunStore {
   /** Whether the files lie apart from the nodes, so that they have no replicas among them. */
   boolean isShared();
 
+  /** Why this node can't store files while others can, so that calls should go to those. */
+  default Optional<String> ownFault() {
+    return Optional.empty();
+  }
+
   /** This node is about to stop, so it leaves new runs' copies to others, if there are enough. */
   default void stopTakingCopies() {}
 

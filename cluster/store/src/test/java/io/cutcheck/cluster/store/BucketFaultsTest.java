@@ -64,6 +64,32 @@ class BucketFaultsTest {
   }
 
   @Test
+  void aNodeIsAtFaultOnlyWhileOthersCanWrite() {
+    play(
+        (cluster, stores) -> {
+          RunStore store = stores.of(cluster.node("n0"));
+          stores.routeBucketThrough(
+              (_, _, _) -> {
+                throw new Unavailable("403");
+              });
+          stores.sleep(16);
+          assertThat(store.ownFault()).as("while the catalog gets its ticks").isPresent();
+
+          stores.isTicking = false;
+          stores.sleep(40);
+          assertThat(store.ownFault()).as("while the leader can't write either").isEmpty();
+
+          stores.isTicking = true;
+          stores.sleep(11);
+          assertThat(store.ownFault()).isPresent();
+
+          stores.routeBucketThrough((_, _, _) -> {});
+          stores.sleep(6);
+          assertThat(store.ownFault()).isEmpty();
+        });
+  }
+
+  @Test
   void membersThatNeverBecomeReadyDoNotHoldUpCleanUp() {
     play(
         (cluster, stores) -> {

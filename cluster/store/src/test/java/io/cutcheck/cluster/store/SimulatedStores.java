@@ -53,6 +53,8 @@ final class SimulatedStores implements AutoCloseable {
     void play(SimulatedCluster cluster, SimulatedStores stores) throws Exception;
   }
 
+  boolean isTicking = true;
+
   private final SimulatedCluster cluster;
   private final Medium medium;
   private final StoreSettings settings;
@@ -73,7 +75,16 @@ final class SimulatedStores implements AutoCloseable {
     this.cluster = cluster;
     this.medium = medium;
     settings = new StoreSettings(3, retention, Duration.ofSeconds(10), 0);
-    cluster.clients().repeat("ticks", TICK, () -> catalog().execute(new Tick(TICK.toMillis())));
+    cluster
+        .clients()
+        .repeat(
+            "ticks",
+            TICK,
+            () -> {
+              if (isTicking) {
+                catalog().execute(new Tick(TICK.toMillis()));
+              }
+            });
     for (int i = 0; i < nodes; i++) {
       start("n" + i);
     }

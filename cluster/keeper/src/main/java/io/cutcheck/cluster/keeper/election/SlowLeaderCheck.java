@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.keeper.election;
 
+import io.cutcheck.cluster.archive.BucketArchive;
+import io.cutcheck.cluster.archive.LogBlock;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.keeper.LogContext;
 import io.cutcheck.cluster.keeper.leader.KeeperRole;
@@ -9,13 +11,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Slow counts as dead: a leader whose commands wait steps down if another keeper is quick at the
- * same {@link PaceProbe}, twice in a row.
+ * same {@link PaceProbe}, twice in a row, or if another can put the very block whose put hangs
+ * here.
  *
  * <p>A keeper that has done so neither does it again, nor counts as quick, for {@link #REST}. So
  * whatever the probes say, three keepers hand over at most twice in that time.
@@ -28,6 +32,7 @@ final class SlowLeaderCheck {
   private static final Duration LONG_BLOCK = Duration.ofMillis(200);
   private static final Duration SLOW_PROBE = Duration.ofMillis(500);
   private static final Duration AFTER_ACQUITTAL = Duration.ofSeconds(2);
+  private static final Duration HUNG_PUT = Duration.ofSeconds(2);
   private static final int TIMES_QUICKER = 3;
   private static final int ROUNDS = 2;
 
@@ -68,6 +73,9 @@ final class SlowLeaderCheck {
       for (int round = 0; round < ROUNDS && !quick.isEmpty(); round++) {
         quick = quickerAmong(quick);
       }
+      if (quick.isEmpty()) {
+        quick = ableToPutItsBlock(term);
+      }
       if (quick.isEmpty() || term.session().hasEnded()) {
         clock.sleep(AFTER_ACQUITTAL);
       } else {
@@ -78,6 +86,20 @@ final class SlowLeaderCheck {
     } finally {
       comparing.set(false);
     }
+  }
+
+  /** If the bucket is as slow for them, this keeper's own put ends first. */
+  private List<String> ableToPutItsBlock(Leader term) throws InterruptedException {
+    Optional<LogBlock> block = term.unconfirmedFor(HUNG_PUT);
+    if (block.isEmpty() || !(context.archive() instanceof BucketArchive)) {
+      return List.of();
+    }
+    Map<String, Boolean> able =
+        context.ask(
+            context.otherKeepers(), LogCall.CONFIRM, LogCall.Blocks.of(List.of(block.get())));
+    return block.equals(term.unconfirmedFor(HUNG_PUT))
+        ? able.keySet().stream().filter(able::get).toList()
+        : List.of();
   }
 
   /** The others are asked second, so that a fault which begins for all is not taken for its own. */

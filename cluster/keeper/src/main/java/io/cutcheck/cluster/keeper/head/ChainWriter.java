@@ -10,6 +10,7 @@ import io.cutcheck.cluster.keeper.LogContext;
 import io.cutcheck.cluster.keeper.NotServing;
 import io.cutcheck.cluster.keeper.rows.BlockPayloads;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,10 +24,13 @@ public final class ChainWriter {
     void afterFailure(LogBlock block, IOException why) throws IOException, InterruptedException;
   }
 
+  private record Unconfirmed(LogBlock block, long sinceNanos) {}
+
   private final LogContext context;
   private final Arbiter.Session session;
   private Arbiter.Versioned stored;
   private HeadValue head;
+  private volatile Unconfirmed unconfirmed;
   private Optional<Confirmation> confirmation = Optional.empty();
 
   public ChainWriter(LogContext context, Arbiter.Session session)
@@ -44,6 +48,13 @@ public final class ChainWriter {
   /** Of the block that was last appended. Empty in a bucket. */
   public Optional<Confirmation> confirmation() {
     return confirmation;
+  }
+
+  /** The chosen block, if the archive has not confirmed it for so long. Any thread may ask. */
+  public Optional<LogBlock> unconfirmedFor(Duration time) {
+    return Optional.ofNullable(unconfirmed)
+        .filter(it -> context.clock().hasElapsed(time, it.sinceNanos))
+        .map(Unconfirmed::block);
   }
 
   /** A failure ends the session. */
@@ -68,7 +79,9 @@ public final class ChainWriter {
     for (byte[] payload : BlockPayloads.of(changes)) {
       LogBlock block = context.archive().next(head.block(), snapshot, level, payload, copies);
       choose(block);
+      unconfirmed = new Unconfirmed(block, context.clock().nanoTime());
       confirm(block, copies, patience);
+      unconfirmed = null;
       context.replica().apply(block);
     }
   }

@@ -50,6 +50,7 @@ public final class Leader implements KeeperRole {
   private final long electedAtNanos;
   private volatile boolean blank = true;
   private volatile boolean hasBlock;
+  private volatile ChainWriter writer;
   private volatile NotServing obstacle = NotServing.forNow("the catalog's leader is starting");
 
   public Leader(
@@ -105,6 +106,11 @@ public final class Leader implements KeeperRole {
     return inbox;
   }
 
+  /** The block for which the archive has kept it waiting so long. */
+  public Optional<LogBlock> unconfirmedFor(Duration time) {
+    return Optional.ofNullable(writer).flatMap(it -> it.unconfirmedFor(time));
+  }
+
   public BlockTimer blockTimer() {
     return blockTimer;
   }
@@ -123,6 +129,7 @@ public final class Leader implements KeeperRole {
   /** Returns when it steps down. */
   public void run() throws IOException, InterruptedException {
     var chain = new ChainWriter(context, session);
+    writer = chain;
     var start =
         new LeaderStart(
             context,

@@ -1,7 +1,9 @@
 package io.cutcheck.cluster.store.bucket;
 
+import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Bucket;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.FileName;
@@ -22,6 +24,9 @@ final class BucketMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(BucketMaintenance.class);
   private static final Duration PROBE_EVERY = Duration.ofSeconds(5);
 
+  /** The catalog has a new block every 5 s, if its leader can put one. */
+  private static final Duration OTHERS_WRITE_WITHIN = Duration.ofSeconds(20);
+
   private static final Duration ABORT_EVERY = Duration.ofHours(1);
 
   /** A wrong clock can only make a put fail, which is then repeated. */
@@ -36,16 +41,21 @@ final class BucketMaintenance {
   private final BucketSweeper sweeper;
   private final StoreSettings settings;
   private final BackgroundTasks tasks;
+  private final Catalog catalog;
   private volatile boolean unreachable;
+  private volatile Long othersWroteAtNanos;
+  private long positionAtFailure;
 
   BucketMaintenance(
       Bucket bucket,
+      Catalog catalog,
       Peers peers,
       GarbageCollector collector,
       BucketSweeper sweeper,
       StoreSettings settings,
       BackgroundTasks tasks) {
     this.bucket = bucket;
+    this.catalog = catalog;
     this.peers = peers;
     this.collector = collector;
     this.sweeper = sweeper;
@@ -86,6 +96,13 @@ final class BucketMaintenance {
     return sweeper;
   }
 
+  /** Whether the bucket fails this node's puts, and has taken the leader's since that began. */
+  boolean isRefusedAlone() {
+    return unreachable
+        && othersWroteAtNanos instanceof Long at
+        && !tasks.clock().hasElapsed(OTHERS_WRITE_WITHIN, at);
+  }
+
   boolean isUnreachable() {
     return unreachable;
   }
@@ -99,12 +116,27 @@ final class BucketMaintenance {
     try {
       bucket.put("probes/" + Math.max(0, rank), new byte[1]);
       unreachable = false;
+      othersWroteAtNanos = null;
+      positionAtFailure = 0;
     } catch (IOException e) {
       if (!unreachable) {
         LOG.warn("{} takes no writes: {}", bucket.location(), e.getMessage());
       }
       unreachable = true;
+      noteWhetherOthersWrite();
     }
     tasks.clock().sleep(unreachable ? PROBE_EVERY : peers.slowPace(PROBE_EVERY));
+  }
+
+  private void noteWhetherOthersWrite() {
+    try {
+      long position = catalog.barrier();
+      if (positionAtFailure > 0 && position > positionAtFailure) {
+        othersWroteAtNanos = tasks.clock().nanoTime();
+      }
+      positionAtFailure = position;
+    } catch (Unavailable e) {
+      LOG.debug("the catalog does not answer either", e);
+    }
   }
 }

@@ -94,6 +94,7 @@ public final class BucketStore implements RunStore {
     maintenance =
         new BucketMaintenance(
             bucket,
+            catalog,
             peers,
             new GarbageCollector(
                 catalog, fence, new Remover(views, FileTable.BUCKET, files, _ -> false), tasks),
@@ -265,6 +266,14 @@ public final class BucketStore implements RunStore {
   @Override
   public List<Path> writtenFolders() {
     return List.of(scratch.folder());
+  }
+
+  @Override
+  public Optional<String> ownFault() {
+    return maintenance.isRefusedAlone()
+        ? Optional.of(
+            bucket.location() + " takes other nodes' writes, but not this one's; see its log")
+        : Optional.empty();
   }
 
   @Override
