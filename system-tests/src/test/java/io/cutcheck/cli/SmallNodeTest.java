@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.trace.RunSource;
+import io.cutcheck.trace.Traces;
+import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +52,11 @@ class SmallNodeTest {
       cluster.api(1).post("/v1/runs/big/plans", "{\"query\": \"possibly true\"}").is(200);
       cluster.api(1).post("/v1/runs/big/rows", "{\"select\": \"name(p) for p in procs\"}").is(200);
       cluster.api(1).get("/v1/runs/big/checks/s/diagram?name=none").is(404);
+
+      var tar = new ByteArrayOutputStream();
+      Traces.writeTar(RunSource.of(logs), tar);
+      cluster.api(0).put("/v1/runs/again", tar.toByteArray()).is(201);
+      cluster.api(1).put("/v1/runs/again?batch=second", tar.toByteArray()).is(200);
     }
   }
 }

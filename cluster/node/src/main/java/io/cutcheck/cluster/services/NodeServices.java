@@ -27,10 +27,15 @@ import io.cutcheck.cluster.upload.ValidationWaits;
 import io.cutcheck.trace.Limits;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The parts of a node that take uploads, check runs and answer reads. */
 public record NodeServices(
-    JobServices jobs, UploadIntake uploads, ReportReader reports, OnDemandViews views) {
+    JobServices jobs,
+    UploadIntake uploads,
+    LogComparer comparer,
+    ReportReader reports,
+    OnDemandViews views) {
 
   public static NodeServices create(
       CheckingSettings settings,
@@ -66,6 +71,7 @@ public record NodeServices(
         jobs,
         new UploadIntake(
             pipeline, () -> jobs.dispatcher().waitingSmallCost() > 0, jobs.stages(), metrics),
+        pipeline.comparer(),
         new ReportReader(catalog, jobs, proofs),
         new OnDemandViews(onDemand));
   }
@@ -78,6 +84,6 @@ public record NodeServices(
 
   /** The calls of other nodes that these parts answer. */
   public List<PeerEndpoint> endpoints() {
-    return jobs.endpoints();
+    return Stream.concat(jobs.endpoints().stream(), Stream.of(comparer.endpoint())).toList();
   }
 }

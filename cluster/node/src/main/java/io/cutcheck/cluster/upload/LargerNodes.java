@@ -7,12 +7,15 @@ import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.RunValidator;
+import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -110,6 +113,19 @@ public final class LargerNodes {
         throw new Unavailable("this run is too large for this node; send it to " + other.getKey());
       }
     }
+  }
+
+  /** The answer of a node that is up and has so much memory. Empty if there is none. */
+  <T> Optional<T> ask(long memoryBytes, String path, Object question, Class<T> answer)
+      throws IOException {
+    SortedMap<String, NodeLimits> able = others();
+    able.values().removeIf(it -> it.memoryBytes() < memoryBytes);
+    List<Member> live =
+        peers.trustedFirst(Peers.rank(peers.self().id(), peers.live(List.copyOf(able.keySet()))));
+    return live.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            peers.post(live.getFirst(), path, question, answer, WaitingClient.patienceLeft()));
   }
 
   private SortedMap<String, NodeLimits> others() throws Unavailable {

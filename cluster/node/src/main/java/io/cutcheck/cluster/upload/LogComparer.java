@@ -2,14 +2,17 @@ package io.cutcheck.cluster.upload;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.job.Validation;
+import io.cutcheck.cluster.catalog.lookup.CheckTarget;
 import io.cutcheck.cluster.catalog.lookup.TextDigests;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.common.UploadOrigin;
 import io.cutcheck.cluster.jobs.RunValidator;
 import io.cutcheck.cluster.jobs.TraceLoader;
+import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.scheduling.Permit;
 import io.cutcheck.cluster.scheduling.Scheduler;
 import io.cutcheck.convert.Conversions;
@@ -22,11 +25,18 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Tells whether an upload has the logs of a stored run, in another tar or under another name. */
 public record LogComparer(
     Catalog catalog, Scheduler scheduler, TraceLoader loader, LargerNodes nodes) {
+  private static final String DIGEST = "/peer/digest";
+  private static final int MOST_CALL_BYTES = 4096;
+
+  /** Names a stored run. */
+  record Stored(String run, Blob tar) {}
+
   private record Result<T>(T value, RejectedRun rejected) {
     static <T> Result<T> of(RunSource logs, TraceLoader.LogsReader<T> reader) throws IOException {
       try {
@@ -57,7 +67,13 @@ public record LogComparer(
       return older;
     }
     if (stored != null) {
-      return parseKnown(logs, stored, EventDigest::of);
+      long needed = stored.facts().leastMemoryBytes();
+      Optional<String> larger =
+          needed > nodes.own().memoryBytes()
+              ? nodes.ask(
+                  needed, DIGEST, new Stored(stored.name(), stored.facts().tar()), String.class)
+              : Optional.empty();
+      return larger.isPresent() ? larger.get() : parseKnown(logs, stored, EventDigest::of);
     }
     long most = nodes.own().memoryBytes();
     return nodes.read(
@@ -72,6 +88,23 @@ public record LogComparer(
             return digestWithin(logs, limits.withMemoryBytes(most));
           }
         });
+  }
+
+  /** Takes the digest of a stored run, for a node that has too little memory for it. */
+  public PeerEndpoint endpoint() {
+    return PeerEndpoint.post(DIGEST, call -> digestOf(call.json(Stored.class, MOST_CALL_BYTES)));
+  }
+
+  private String digestOf(Stored asked) throws IOException, InterruptedException {
+    RunRow run = catalog.read(new CheckTarget(asked.run, null, null)).run();
+    if (run == null || !run.facts().tar().equals(asked.tar)) {
+      throw new Unavailable(asked.run + " has gone during the upload");
+    }
+    long needed = run.facts().leastMemoryBytes();
+    try (Permit permit =
+        scheduler.requestToAcknowledge(RunValidator.SLACK_BYTES + needed, scheduler.cost(needed))) {
+      return WaitingClient.compute(permit, () -> EventDigest.of(loader.load(run, false)));
+    }
   }
 
   private String digestWithin(RunSource logs, Limits limits)
