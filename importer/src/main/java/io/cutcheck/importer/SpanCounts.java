@@ -1,7 +1,9 @@
 package io.cutcheck.importer;
 
+import io.cutcheck.importer.CountedPeriods.CountedPeriod;
 import io.cutcheck.importer.OtlpSpan.SpanOrigin;
 import io.opentelemetry.proto.common.v1.KeyValue;
+import io.opentelemetry.proto.metrics.v1.AggregationTemporality;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import io.opentelemetry.proto.resource.v1.Resource;
@@ -12,10 +14,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * How many spans each SDK says that it has started. A span can be dropped without a trace in any
@@ -35,6 +39,9 @@ final class SpanCounts {
   /** What a listener has saved, by process. It includes the files that the listener was given. */
   private final Map<String, Long> restored = new HashMap<>();
 
+  /** By process, and then by their start. */
+  private final Map<String, Map<Long, CountedPeriod>> periods = new HashMap<>();
+
   void add(Resource resource, Metric metric) throws ImportException {
     if (!METRIC.equals(metric.getName())) {
       return;
@@ -51,12 +58,38 @@ final class SpanCounts {
           new Series(process, List.of(about, labels), point.getStartTimeUnixNano()),
           point.hasAsDouble() ? (long) point.getAsDouble() : point.getAsInt(),
           Math::max);
+      add(
+          process,
+          new CountedPeriod(
+              point.getStartTimeUnixNano(),
+              point.getTimeUnixNano(),
+              metric.getSum().getAggregationTemporality()
+                  == AggregationTemporality.AGGREGATION_TEMPORALITY_DELTA));
     }
   }
 
+  private void add(String process, CountedPeriod period) {
+    periods
+        .computeIfAbsent(process, _ -> new TreeMap<>())
+        .merge(period.from(), period, (one, other) -> one.until() > other.until() ? one : other);
+  }
+
+  private Collection<CountedPeriod> periodsOf(String process) {
+    return periods.getOrDefault(process, Map.of()).values();
+  }
+
+  /** For each process its count, and then the three parts of each period. */
   byte[] saved() throws IOException {
     var totals = new Properties();
-    byProcess().forEach((process, count) -> totals.setProperty(process, count.toString()));
+    byProcess()
+        .forEach(
+            (process, count) -> {
+              var text = new StringBuilder(count.toString());
+              periodsOf(process)
+                  .forEach(
+                      it -> text.append(" " + it.from() + " " + it.until() + " " + it.isDelta()));
+              totals.setProperty(process, text.toString());
+            });
     var bytes = new ByteArrayOutputStream();
     totals.store(bytes, METRIC);
     return bytes.toByteArray();
@@ -68,7 +101,16 @@ final class SpanCounts {
     try {
       totals.load(new ByteArrayInputStream(saved));
       for (String process : totals.stringPropertyNames()) {
-        restored.merge(process, Long.parseLong(totals.getProperty(process)), Math::max);
+        String[] words = totals.getProperty(process).split(" ");
+        restored.merge(process, Long.parseLong(words[0]), Math::max);
+        for (int at = 1; at + 2 < words.length; at += 3) {
+          add(
+              process,
+              new CountedPeriod(
+                  Long.parseLong(words[at]),
+                  Long.parseLong(words[at + 1]),
+                  Boolean.parseBoolean(words[at + 2])));
+        }
       }
     } catch (IllegalArgumentException e) {
       throw new ImportException(source + ": not a listener's counts of spans: " + e.getMessage());
@@ -88,11 +130,16 @@ final class SpanCounts {
                         it.getKey(), it.getValue(), METRIC, arrived.getOrDefault(it.getKey(), 0L)));
   }
 
-  /** The processes with no count, or with one from before their last span. */
+  /** The processes with a span that no count has counted. */
   List<String> uncounted(Collection<OtlpSpan> spans) {
     Map<String, Long> counts = byProcess();
+    Map<String, NavigableSet<Long>> starts = new HashMap<>();
+    spans.forEach(it -> starts.computeIfAbsent(it.process(), _ -> new TreeSet<>()).add(it.start()));
     return arrived(spans).entrySet().stream()
-        .filter(it -> counts.getOrDefault(it.getKey(), 0L) < it.getValue())
+        .filter(
+            it ->
+                counts.getOrDefault(it.getKey(), 0L) < it.getValue()
+                    || !CountedPeriods.cover(periodsOf(it.getKey()), starts.get(it.getKey())))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -268,7 +268,7 @@ class OtlpDoubtsTest {
     return counter(
             "otel.sdk.span.started",
             pair("otel.span.sampling_result", "string", '"' + result + '"'))
-        .replace("442", "1")
+        .replace("442\"", "1\",\"timeUnixNano\":\"1990000000000000000\"")
         .replace(
             "{\"scopeMetrics", "{\"resource\":{\"attributes\":[" + service + "]},\"scopeMetrics");
   }

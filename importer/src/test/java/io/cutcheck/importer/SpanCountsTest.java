@@ -22,21 +22,30 @@ class SpanCountsTest {
   private static final String SPANS =
       """
       {"resourceSpans":[{%s,"scopeSpans":[{"spans":[
-        {"spanId":"1","startTimeUnixNano":"1790000000000000001","endTimeUnixNano":"1790000000000000002"},
-        {"spanId":"2","startTimeUnixNano":"1790000000000000003","endTimeUnixNano":"1790000000000000004"}]}]}]}
+        {"spanId":"1","startTimeUnixNano":"1790000010000000001","endTimeUnixNano":"1790000010000000002"},
+        {"spanId":"2","startTimeUnixNano":"1790000020000000003","endTimeUnixNano":"1790000020000000004"}]}]}]}
       """;
   private static final String COUNT =
       """
       {"resourceMetrics":[{%s,"scopeMetrics":[{"metrics":[{"name":"otel.sdk.span.started",
-        "sum":{"dataPoints":[{"startTimeUnixNano":"%s","asInt":"%s"}]}}]}]}]}
+        "sum":{"aggregationTemporality":%d,"dataPoints":[{"startTimeUnixNano":"%d","timeUnixNano":"%d","asInt":"%s"}]}}]}]}]}
       """;
 
-  /** Each count is a service, the start of its series, and a number. */
+  /**
+   * Each count is a service, the start of its series, a number, and perhaps its time and that it is
+   * a delta. Times are seconds, and the spans begin at 10 and at 20.
+   */
   @ParameterizedTest
   @CsvSource({
     "web 5 2,",
     "web 5 1; web 5 2; web 5 2; idle 5 0,",
     "web 5 1; web 6 1,",
+    "web 5 1 15 delta; web 15 1 25 delta,",
+    "web 5 1 15; web 18 1 25,",
+    "web 5 2 15, uncounted-spans",
+    "web 5 1 12 delta; web 18 1 25 delta, uncounted-spans",
+    "web 15 2 25 delta, uncounted-spans",
+    "web 5 1 8; web 18 1 25, uncounted-spans",
     "web 5 3, lost-events",
     "web 5 2; db 5 1, lost-events",
     "web 5 1, uncounted-spans",
@@ -52,7 +61,13 @@ class SpanCountsTest {
     ofFiles.add("traces.json", SPANS.formatted(RESOURCE.formatted("web")).getBytes(UTF_8));
     for (String count : counts.split("; ")) {
       String[] parts = count.split(" ");
-      String export = COUNT.formatted(RESOURCE.formatted(parts[0]), parts[1], parts[2]);
+      String export =
+          COUNT.formatted(
+              RESOURCE.formatted(parts[0]),
+              parts.length > 4 ? 1 : 2,
+              nanoseconds(parts[1]),
+              nanoseconds(parts.length > 3 ? parts[3] : "30"),
+              parts[2]);
       listener.addMetrics("metrics", export.getBytes(UTF_8));
       ofFiles.add("metrics.json", export.getBytes(UTF_8));
     }
@@ -75,6 +90,10 @@ class SpanCountsTest {
         assertThat(result.warnings()).singleElement().asString().endsWith("(" + doubt + ")");
       }
     }
+  }
+
+  private static long nanoseconds(String seconds) {
+    return (1_790_000_000 + Long.parseLong(seconds)) * 1_000_000_000;
   }
 
   @Test
