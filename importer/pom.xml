@@ -14,11 +14,6 @@
       <artifactId>cutcheck-trace</artifactId>
     </dependency>
     <dependency>
-      <groupId>us.bpsm</groupId>
-      <artifactId>edn-java</artifactId>
-      <version>0.7.1</version>
-    </dependency>
-    <dependency>
       <groupId>io.opentelemetry.proto</groupId>
       <artifactId>opentelemetry-proto</artifactId>
       <version>1.11.0-alpha</version>

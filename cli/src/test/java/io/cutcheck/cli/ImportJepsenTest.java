@@ -51,6 +51,30 @@ class ImportJepsenTest {
           0 invoke read [1 nil]; 0 +ok read [1 nil]; 0 ok write [2 nil]              @ --initial=5 @ not linearizable
           0 ok read 0                                                                @ --workload=cas-register @ not linearizable
           0 invoke write nil; 0 +ok write 3; 1 ok read 3                             @ @
+          0 invoke write [1 nil]; 0 +ok write [1 5]; 1 invoke read [1 nil]; 1 +ok read [1 5]   @ @
+          0 invoke write [1 nil]; 0 +ok write [1 5]; 1 invoke read [1 nil]; 1 +ok read [1 nil] @ @ not linearizable
+          0 ok write 1; 1 invoke write nil; 1 +info write 2; 0 ok read 2             @ @
+          0 ok write 1; 1 invoke write nil; 1 +info write 2; 0 ok read nil           @ @ not linearizable
+          0 invoke write 1; 0 +info write :timed-out; 1 ok read 1                    @ @
+          0 ok write 1 :key 1; 1 invoke read nil; 1 +ok read nil :key 1              @ @ not linearizable
+          0 ok write [0 1]; 0 ok write [1 2]; 1 invoke read [0 nil]; 1 +ok read [0 1]; 2 fail read nil @ @
+          0 ok write [0 1]; 0 ok write [1 2]; 1 invoke read 0; 1 +ok read [0 1]      @ @
+          0 ok write [0 1]; 0 ok write [1 2]; 1 ok read [0 1]                        @ @ not linearizable
+          0 ok write [[:w 0 1] [:w 1 1]]; 1 invoke read [[:r 0 nil] [:r 1 nil]]; 1 +ok read [[:r 0 1] [:r 1 1]] @ @
+          0 ok write [[:w 0 1]]; 1 invoke read [[:r 0 nil]]; 1 +ok read [[:r 0 nil]] @ @ cause: cyclic-versions
+          0 ok write 1; 1 fail cas [1 2] :error :mismatch-of-terms                   @ @
+          0 ok write 1; 1 fail cas [1 2] :error "mismatch of ids"                    @ @
+          0 ok write #inst "2024-01-01T00:00:00.100Z"; 0 ok write #inst "2024-01-01T00:00:00.300Z"; 1 ok read #inst "2024-01-01T00:00:00.100Z" @ @ not linearizable
+          0 ok write #inst "2024-01-01T00:00:00.100-00:00"; 1 ok read #inst "2024-01-01T01:00:00.1+01:00" @ @
+          0 ok write #a/b 1; 1 ok read #a/c 1                                        @ @ not linearizable
+          0 ok write [1.50M -0.0 #:a{:b 1}]; 1 ok read (1.5M 0.0 {:a/b 1N})          @ @
+          0 ok write 1 :data [:50ms :25% 1/2 ##Inf ##NaN \\) #"a\\"]" #'a/b {:a b c} #object[a.B 0x1f "c"] #<D e> #_ 1] @ @
+          0 ok txn [[:append 1 1]]; 1 ok txn [[:r 1 [1N]]]                           @ @
+          0 ok txn [[:append 1N 1]]; 1 ok txn [[:r 1 []]]                            @ @ cause: G-single-item-realtime
+          0 ok add 1; 1 invoke read nil; 2 ok read [1]; 1 +ok read []                @ @ cause: lost
+          0 ok add 1; 1 invoke read nil; 2 ok read []; 1 +ok read [1]                @ @ cause: lost
+          0 ok add 1; 1 invoke read nil; 2 ok read [1]; 1 +ok read [1]               @ @
+          0 invoke txn [[:append 0 1] [:append 1 1]]; 1 ok txn [[:r 0 [1]]]; 2 ok txn [[:append 0 2] [:append 1 2]]; 1 ok txn [[:r 1 [2]]] @ --level=read-uncommitted @
           0 fail write 3; 1 ok read 3                                                @ @ not linearizable
           0 ok write 1; 1 fail cas [1 2]                                             @ @
           0 ok write 1; 1 fail cas [1 2] :error [:precondition-failed "no"]          @ @ no order allows differs(1)
@@ -71,11 +95,11 @@ class ImportJepsenTest {
           0 ok add 2; 1 info add 3; 2 info add -1; 0 ok read 1; 0 ok read 5          @ @
           0 ok add 2; 1 fail add 3; 0 ok read 5                                      @ @ cause: too high
           0 ok add 2; 0 ok read 1                                                    @ @ cause: too low
-          0 ok read {0 5, 1 5}; 0 ok transfer {:from 0}; 0 ok read {0 0, 1 10}       @ @
-          0 ok read {0 5, 1 5}; 0 ok read {0 4, 1 5}                                 @ --workload=bank @ cause: wrong-total
+          0 ok read {0 5, 1 5}; 0 ok transfer {:from 0}; 0 ok read {0 0, 1 10N}      @ --initial=10 @
+          0 ok read {0 5, 1 5}; 0 ok read {0 4, 1 5}; 0 fail transfer {}             @ --accept=guessed-value @ cause: wrong-total
           0 ok read {0 5, 1 5}; 0 fail transfer {}                                   @ --initial=11 @ cause: wrong-total
-          0 ok read {0 10, 1 0}; 0 ok read {0 10, 1 nil}                             @ --workload=bank @ cause: nil-balance
-          0 ok read {0 11, 1 -1}                                                     @ --workload=bank @ cause: negative-value
+          0 ok read {0 10, 1 0}; 0 ok read {0 10, 1 nil}; 0 fail transfer {}         @ --initial=10 @ cause: nil-balance
+          0 ok read {0 11, 1 -1}; 0 fail transfer {}                                 @ --initial=10 @ cause: negative-value
           0 ok generate 1; 1 ok generate "1"; 1 info generate nil; 1 fail generate nil @ @
           0 ok generate [1 "a"]; 1 ok generate [1 "a"]                               @ @ cause: duplicated
           0 info txn [[:append 1 1]]; 1 ok txn [[:r 1 []]]; 1 ok txn [[:r 1 [1]]]    @ @
@@ -125,7 +149,7 @@ class ImportJepsenTest {
     assertThat(imported.err()).contains("If it did hold 0, that was lost");
     Ran checked = check();
     assertThat(checked.exit()).as(checked.out() + checked.err()).isEqualTo(exit);
-    assertThat(checked.out() + checked.err()).contains("the import has a doubt (first-value)");
+    assertThat(checked.out() + checked.err()).contains("the import has a doubt (guessed-value)");
     Path run = folder.resolve("run");
     assertThat(cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--strict").exit())
         .isNotZero();
@@ -142,6 +166,15 @@ class ImportJepsenTest {
           0 ok add 1                                       @ @ name it with --workload
           0 ok add 1                                       @ --workload=set @ never read
           0 ok add 1                                       @ --workload=sets @ --workload is one of
+          0 info add 1; 1 info read nil                    @ --workload=set @ no read is ok
+          0 invoke write 1; 0 +ok write 2                  @ @ invoked with 1, but completed with 2
+          0 invoke write 1; 0 +info write 2                @ @ invoked with 1, but completed with 2
+          0 invoke write 1 :key 1; 0 +ok write 1 :key 2    @ @ another :key
+          0 ok write 1 :key 1; 0 ok read nil               @ @ it has no :key
+          0 ok write 1; 0 invoke read [1 nil]; 0 +ok read [1 1] @ @ values are [key value]
+          0 invoke txn [[:append 1 1] [:append 2 1]]; 0 +ok txn [[:append 1 1]] @ @ but completed with
+          0 invoke txn [[:w 1 1] [:r 1 nil]]; 0 +ok txn [[:w 1 1] [:r 2 nil]]   @ @ but completed with
+          0 invoke read nil :index 2; 0 +ok read nil :index 3; 1 invoke write 5 :index 0 @ @ its :index is 0, after 3
           0 ok cas 1                                       @ @ must be [old new]
           0 invoke read nil; 0 invoke read nil             @ @ invokes again
           0 invoke read nil; 0 +ok write 1                 @ @ completed as a write
@@ -167,6 +200,58 @@ class ImportJepsenTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          1 ok read []; 0 ok add 1; 1 info read nil                     @ unjudged-calls
+          0 info write 1; 1 info read nil                               @ unjudged-calls
+          0 ok transfer {}; 1 ok read {0 45, 1 50}                      @ guessed-value
+          0 invoke write nil; 0 +ok write 1; 1 info write nil; 0 ok read nil @ guessed-value
+          0 ok write 1; 1 +ok read 1                                    @ missing-invocations
+          0 invoke read nil :time 3; 0 +ok read nil :time 4; 1 invoke write 5 :time 1; 1 +ok write 5 :time 2 @ odd-times
+          """)
+  void aGuessPassesStrictlyOnlyOnceItIsAccepted(String history, String doubt) throws IOException {
+    Path file = Files.writeString(folder.resolve("history.edn"), edn(history));
+    assertThat(importing(file, null).err()).contains("warning: ", "(" + doubt + ")");
+    assertThat(check().out()).contains("the import has a doubt (" + doubt + ")");
+    assertThat(strictly(folder.resolve("run"))).isEqualTo(2);
+    Path accepted = folder.resolve("accepted");
+    cutcheck("import", "jepsen", file, "--out", accepted, "--accept", doubt);
+    assertThat(strictly(accepted)).isZero();
+  }
+
+  /** The register holds 125, and the last line is that of the table. A tilde is a line break. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          read nil    @ :ok :read 125~                                      @ @ 0
+          read nil    @ :ok :read 12                                        @ @ refused
+          read nil    @ :ok :read 125                                       @ --accept=unended-line @ 0
+          read nil    @ :ok :read nil                                       @ @ 1
+          read nil    @ :o                                                  @ @ 2
+          cas [125 2] @ :fail :cas [125 2] [:precondition-failed "no"]~     @ @ 1
+          cas [125 2] @ :fail :cas [125 2] mismatch of ids~                 @ @ 0
+          """)
+  void theLastLineOfALogIsReadWholeOrNotTrusted(
+      String call, String end, String option, String outcome) throws IOException {
+    String lines = "0 :invoke :write 125~0 :ok :write 125~1 :invoke :" + call + "~1 " + end;
+    Ran imported =
+        importing(
+            Files.writeString(folder.resolve("history.txt"), lines.replace('~', '\n')), option);
+    assertThat(imported.exit() == 2 ? "refused" : String.valueOf(strictly(folder.resolve("run"))))
+        .as(imported.err())
+        .isEqualTo(outcome);
+  }
+
+  private static int strictly(Path run) {
+    return cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--strict").exit();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "\uFEFF; a comment\r\n"
@@ -176,7 +261,7 @@ class ImportJepsenTest {
         "#jepsen.history.Op{:index 0, :type :invoke, :process 0, :f :write, :value 1}\n"
             + "#jepsen.history.Op{:index 1, :type :ok, :process 1, :f :read, :value #, :time 2.5}",
         "[{'type':'invoke','f':'write','value':1,'process':0},\n"
-            + "{'type':'ok','f':'read','value':#,'process':1}]\n",
+            + "{'type':'ok','f':'read','value':#,'process':1,'id':18446744073709551615}]\n",
         "{'type':'invoke','f':'write','value':1,'process':0}\n"
             + "{'type':'ok','f':'read','value':#,'process':1}",
         "0\t:invoke\t:write\t1\n"

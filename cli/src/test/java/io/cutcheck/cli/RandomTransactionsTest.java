@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -60,7 +61,7 @@ class RandomTransactionsTest {
       Path file = Files.writeString(folder.resolve(seed + ".edn"), edn(history, lists));
       Path run = folder.resolve("run" + seed);
       new JepsenImporter(
-              Optional.of(Workload.named(workload)), Optional.of(level), Optional.empty())
+              Optional.of(Workload.named(workload)), Optional.of(level), Optional.empty(), Set.of())
           .write(file, run);
       Trace trace = Traces.read(RunSource.of(run));
       List<Verdict> verdicts =

@@ -17,7 +17,13 @@ public enum DoubtKind {
   CHANGED_ATTRIBUTES,
   SKIPPED_INPUT,
   /** A file's last line has no line break, so it may be whole or cut short. */
-  UNENDED_LINE;
+  UNENDED_LINE,
+  /** A history has completions without their invocations. */
+  MISSING_INVOCATIONS,
+  /** A value that the verdict rests on is not in the history. */
+  GUESSED_VALUE,
+  /** Nothing in a history could show that some of its calls went wrong. */
+  UNJUDGED_CALLS;
 
   /** Whether a run with this doubt can't be sealed. */
   boolean lacksEvents() {

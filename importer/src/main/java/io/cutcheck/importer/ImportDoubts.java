@@ -13,7 +13,7 @@ import java.util.Set;
  * All that an importer doubts about one run. It is the only source of an import's warnings, of the
  * doubts that are stored with the run, and of whether that is sealed, so they can't disagree.
  */
-final class ImportDoubts {
+public final class ImportDoubts {
   /** Of each kind. The others are only counted. */
   private static final int MOST_TEXTS = 4;
 
@@ -22,7 +22,7 @@ final class ImportDoubts {
   private final Map<DoubtKind, List<String>> texts = new EnumMap<>(DoubtKind.class);
   private final Map<DoubtKind, Long> untold = new EnumMap<>(DoubtKind.class);
 
-  void add(DoubtKind kind, String text) {
+  public void add(DoubtKind kind, String text) {
     List<String> own = texts.computeIfAbsent(kind, _ -> new ArrayList<>());
     String told = text.length() > LONGEST_TEXT ? text.substring(0, LONGEST_TEXT) + "..." : text;
     if (own.contains(told)) {
@@ -41,7 +41,7 @@ final class ImportDoubts {
   }
 
   /** Makes notes of the doubts that the user has ruled out. */
-  void accept(Set<DoubtKind> kinds, Collection<String> notes) {
+  public void accept(Set<DoubtKind> kinds, Collection<String> notes) {
     for (DoubtKind kind : List.copyOf(texts.keySet())) {
       if (kind.canBeAccepted() && kinds.contains(kind)) {
         textsOf(kind).forEach(text -> notes.add("accepted (" + kind + "): " + text));
@@ -54,14 +54,14 @@ final class ImportDoubts {
     return texts.keySet().stream().anyMatch(DoubtKind::lacksEvents);
   }
 
-  List<String> warnings() {
+  public List<String> warnings() {
     return texts.keySet().stream()
         .flatMap(kind -> textsOf(kind).stream().map(text -> text + " (" + kind + ")"))
         .toList();
   }
 
   /** The variables in which the run keeps them. */
-  Map<String, String> variables() {
+  public Map<String, String> variables() {
     Map<String, String> variables = new LinkedHashMap<>();
     for (DoubtKind kind : texts.keySet()) {
       variables.put(StoredDoubts.PREFIX + kind, String.join(". ", textsOf(kind)));

@@ -15,12 +15,12 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -52,25 +52,14 @@ public final class ImportCommand {
             "A variable's value before the first event, on every process or on one. Repeatable.")
     private List<String> init = List.of();
 
-    @Option(
-        names = "--accept",
-        split = ",",
-        paramLabel = "DOUBT",
-        description =
-            "A kind of doubt that you can rule out, as a warning names it. It becomes a note, and"
-                + " is not stored with the run. Repeatable.")
-    private Set<DoubtKind> accepted = new HashSet<>();
+    @Mixin private AcceptOption accept;
 
     abstract ImportResult read(ImportOptions options) throws ImportException, IOException;
 
     @Override
     public Integer call() throws IOException {
       OutputFolder.requireEmpty(out);
-      for (DoubtKind kind : accepted) {
-        if (!kind.canBeAccepted()) {
-          throw new UsageError("--accept " + kind + ": a run that lacks events can't be sealed");
-        }
-      }
+      Set<DoubtKind> accepted = accept.kinds();
       ImportResult imported;
       try {
         List<InitialValue> initialValues = new ArrayList<>();
@@ -81,15 +70,7 @@ public final class ImportCommand {
       } catch (ImportException e) {
         throw new UsageError(TextFormat.printable(e.getMessage()));
       }
-      imported.notes().forEach(note -> err().println("note: " + TextFormat.printable(note)));
-      imported.warnings().forEach(text -> err().println("warning: " + TextFormat.printable(text)));
-      if (!imported.warnings().isEmpty()) {
-        err()
-            .println(
-                "note: every check of the run repeats these warnings, and exits 2 with --strict. A"
-                    + " pass that may rest on a guessed order is incomplete. If you can rule one"
-                    + " out, import with --accept and its name");
-      }
+      AcceptOption.tell(imported.notes(), imported.warnings(), err());
       for (ImportResult.ImportedRun run : imported.runs()) {
         Path folder = imported.runs().size() == 1 ? out : out.resolve(run.name());
         run.writeTo(folder);

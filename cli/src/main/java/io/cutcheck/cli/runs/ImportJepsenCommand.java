@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -60,6 +61,8 @@ final class ImportJepsenCommand implements Callable<Integer> {
               + " first read's.")
   private Optional<String> initial = Optional.empty();
 
+  @Mixin private AcceptOption accept;
+
   @Override
   public Integer call() throws IOException {
     OutputFolder.requireEmpty(out);
@@ -67,11 +70,11 @@ final class ImportJepsenCommand implements Callable<Integer> {
     try {
       Optional<Workload> named =
           workload.isPresent() ? Optional.of(Workload.named(workload.get())) : Optional.empty();
-      imported = new JepsenImporter(named, level, initial).write(input, out);
+      imported = new JepsenImporter(named, level, initial, accept.kinds()).write(input, out);
     } catch (ImportException e) {
       throw new UsageError(TextFormat.printable(e.getMessage()));
     }
-    imported.notes().forEach(note -> spec.commandLine().getErr().println("note: " + note));
+    AcceptOption.tell(imported.notes(), imported.warnings(), spec.commandLine().getErr());
     spec.commandLine()
         .getOut()
         .printf(

@@ -8,7 +8,17 @@ package io.cutcheck.importer.jepsen;
  * @param key its {@code :key}, which few workloads have
  */
 record HistoryEntry(
-    Object process, Type type, String function, Object key, Object value, Object error) {
+    long index,
+    long time,
+    Object process,
+    Type type,
+    String function,
+    Object key,
+    Object value,
+    Object error) {
+  /** In the place of an index or a time. */
+  static final long ABSENT = Long.MIN_VALUE;
+
   enum Type {
     INVOKE("invoke"),
     OK("ok"),

@@ -1,11 +1,17 @@
 package io.cutcheck.importer.jepsen;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cutcheck.importer.DoubtKind;
+import io.cutcheck.importer.ImportDoubts;
 import io.cutcheck.importer.ImportException;
+import io.cutcheck.importer.jepsen.EdnReader.MalformedEdn;
+import io.cutcheck.importer.jepsen.EdnValues.EdnKeyword;
+import io.cutcheck.importer.jepsen.EdnValues.EdnTagged;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,12 +25,6 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import us.bpsm.edn.EdnException;
-import us.bpsm.edn.Keyword;
-import us.bpsm.edn.parser.CollectionBuilder;
-import us.bpsm.edn.parser.Parseable;
-import us.bpsm.edn.parser.Parser;
-import us.bpsm.edn.parser.Parsers;
 
 /** Reads the entries of a history from EDN, from JSON, or from the lines of Jepsen's log. */
 final class HistoryReader {
@@ -35,8 +35,9 @@ final class HistoryReader {
   private static final Pattern LINE =
       Pattern.compile(
           "(?:^|\\s)([0-9]{1,18}|:nemesis)\\s++:(invoke|ok|fail|info)\\s++(\\S++)\\s*+(.*)");
-  private static final Parser PARSER =
-      Parsers.newParser(Parsers.newParserConfigBuilder().setVectorFactory(TightList::new).build());
+
+  /** The end of a line that can't be the start of a longer value. */
+  private static final Pattern CLOSED = Pattern.compile("(?:[\\])}\"\\s]|\\snil)\\z");
 
   /** About so many characters of EDN are one thread's task. */
   private static final int PIECE = 1 << 18;
@@ -44,6 +45,7 @@ final class HistoryReader {
   /** The parts of an entry that are read. */
   private enum EntryPart {
     INDEX,
+    TIME,
     TYPE,
     PROCESS,
     F,
@@ -52,67 +54,31 @@ final class HistoryReader {
     ERROR;
 
     private final String word = name().toLowerCase(Locale.ROOT);
-    private final Keyword keyword = Keyword.newKeyword(word);
+    private final EdnKeyword keyword = new EdnKeyword(word);
 
     Object of(Map<?, ?> entry) {
       Object value = entry.get(keyword);
       return value == null ? entry.get(word) : value;
     }
-  }
 
-  /** Millions of short vectors are kept, so each takes no more room than it needs. */
-  private static final class TightList implements CollectionBuilder {
-    private final List<Object> items = new ArrayList<>();
-
-    @Override
-    public void add(Object item) {
-      items.add(item);
-    }
-
-    @Override
-    public Object build() {
-      return Arrays.asList(items.toArray());
+    long numberIn(Map<?, ?> entry) {
+      return of(entry) instanceof Long number ? number : HistoryEntry.ABSENT;
     }
   }
 
   private final String source;
   private final List<HistoryEntry> entries = new ArrayList<>();
   private final Map<Object, String> words = new HashMap<>();
-  private Map<?, ?> first = Map.of();
-  private Map<?, ?> previous = Map.of();
-
-  /** It knows how far the parser has come. */
-  private static final class TextCursor implements Parseable {
-    private final String text;
-    private int at;
-
-    TextCursor(String text) {
-      this.text = text;
-    }
-
-    @Override
-    public int read() {
-      return at++ < text.length() ? text.charAt(at - 1) : END_OF_INPUT;
-    }
-
-    @Override
-    public void unread(int character) {
-      at--;
-    }
-
-    @Override
-    public void close() {}
-
-    long line() {
-      return 1 + text.chars().limit(Math.max(0, at - 1)).filter(it -> it == '\n').count();
-    }
-  }
 
   private HistoryReader(String source) {
     this.source = source;
   }
 
-  static List<HistoryEntry> read(String source, String text) throws ImportException {
+  /**
+   * @param isWhole whether the user vouches for a last line that has no line break
+   */
+  static List<HistoryEntry> read(String source, String text, boolean isWhole, ImportDoubts doubts)
+      throws ImportException {
     HistoryReader reader = new HistoryReader(source);
     try {
       if (JSON.matcher(text).lookingAt()) {
@@ -122,7 +88,7 @@ final class HistoryReader {
           reader.readEdn(text, true);
         }
       } else {
-        reader.readLines(text);
+        reader.readLines(text, isWhole, doubts);
       }
     } catch (StackOverflowError _) {
       throw new ImportException(source + ": its values are nested too deep");
@@ -133,34 +99,29 @@ final class HistoryReader {
   /** One value of EDN, as an option has it. */
   static Object value(String option, String text) throws ImportException {
     try {
-      TextCursor cursor = new TextCursor(text);
-      Object value = PARSER.nextValue(cursor);
-      if (!Parser.END_OF_INPUT.equals(value)
-          && Parser.END_OF_INPUT.equals(PARSER.nextValue(cursor))) {
-        return value;
+      EdnReader reader = new EdnReader(text);
+      Object value = reader.next();
+      if (reader.hasNext()) {
+        throw new ImportException(option + " takes one value in EDN, such as 0, nil or '\"a\"'");
       }
-      throw new ImportException(option + " takes one value in EDN, such as 0, nil or '\"a\"'");
-    } catch (EdnException | IllegalArgumentException e) {
+      return value;
+    } catch (MalformedEdn e) {
       throw new ImportException(option + " is not EDN: " + e.getMessage());
     }
   }
 
   private void readJson(String text) throws ImportException {
     JsonMapper mapper =
-        JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
-    try (var parser = mapper.createParser(text)) {
-      boolean isList = text.stripLeading().startsWith("[");
-      if (isList) {
-        parser.nextToken();
-        parser.clearCurrentToken();
-      }
-      MappingIterator<Object> values =
-          mapper
-              .readerFor(Object.class)
-              .with(DeserializationFeature.USE_LONG_FOR_INTS)
-              .readValues(parser);
-      while (values.hasNextValue()) {
-        add(values.nextValue());
+        JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+    try (JsonParser parser = mapper.createParser(text)) {
+      boolean isList = parser.nextToken() == JsonToken.START_ARRAY;
+      for (JsonToken token = isList ? parser.nextToken() : parser.currentToken();
+          token != null && token != JsonToken.END_ARRAY;
+          token = parser.nextToken()) {
+        add(jsonValue(parser));
       }
       if (isList && parser.nextToken() != null) {
         throw new ImportException(
@@ -177,6 +138,28 @@ final class HistoryReader {
     } catch (IOException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private static Object jsonValue(JsonParser parser) throws IOException {
+    if (parser.isExpectedStartArrayToken()) {
+      List<Object> items = new ArrayList<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        items.add(jsonValue(parser));
+      }
+      return Arrays.asList(items.toArray());
+    } else if (parser.isExpectedStartObjectToken()) {
+      Map<String, Object> fields = new HashMap<>();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        fields.put(name, jsonValue(parser));
+      }
+      return fields;
+    }
+    return switch (parser.currentToken()) {
+      case VALUE_STRING -> parser.getText();
+      case VALUE_NULL -> null;
+      default -> EdnValues.ofToken(parser.getText());
+    };
   }
 
   /**
@@ -197,11 +180,7 @@ final class HistoryReader {
     if (pieces.contains(Optional.<HistoryReader>empty())) {
       return false;
     }
-    for (HistoryReader piece : pieces.stream().map(Optional::orElseThrow).toList()) {
-      entries.addAll(
-          piece.entries.subList(isCopy(piece.first, previous) ? 1 : 0, piece.entries.size()));
-      previous = piece.entries.isEmpty() ? previous : piece.previous;
-    }
+    pieces.forEach(piece -> piece.orElseThrow().entries.forEach(this::addOnce));
     return true;
   }
 
@@ -216,35 +195,32 @@ final class HistoryReader {
   }
 
   private void readEdn(String text, boolean isWhole) throws ImportException {
-    TextCursor cursor = new TextCursor(text);
+    EdnReader reader = new EdnReader(text);
     try {
-      for (Object value = PARSER.nextValue(cursor);
-          !Parser.END_OF_INPUT.equals(value);
-          value = PARSER.nextValue(cursor)) {
+      while (reader.hasNext()) {
+        Object value = reader.next();
         if (value instanceof List<?> && !(isWhole && entries.isEmpty())) {
           throw new ImportException(
               "%s:%d: a second history ends here; import each by itself"
-                  .formatted(source, cursor.line()));
+                  .formatted(source, reader.line()));
         }
         for (Object entry : value instanceof List<?> all ? all : Collections.singletonList(value)) {
-          add(EdnValues.untagged(entry));
+          add(entry instanceof EdnTagged record ? record.value() : entry);
         }
       }
-    } catch (EdnException | IllegalArgumentException e) {
+    } catch (MalformedEdn e) {
       throw new ImportException(
           "%s:%d: this is not EDN, or it is cut off: %s"
-              .formatted(source, cursor.line(), e.getMessage()));
+              .formatted(source, reader.line(), e.getMessage()));
     }
   }
 
   private void add(Object value) throws ImportException {
     if (!(value instanceof Map<?, ?> entry)) {
       throw new ImportException(
-          source + ": entry " + entries.size() + " is no map: " + EdnValues.excerpt(value));
+          "%s: entry %d is no map with one value for each key: %s"
+              .formatted(source, entries.size(), EdnValues.excerpt(value)));
     }
-    boolean isCopy = isCopy(entry, previous);
-    first = entries.isEmpty() ? entry : first;
-    previous = entry;
     HistoryEntry.Type type = typeOf(EdnValues.word(EntryPart.TYPE.of(entry)));
     if (type == null || EntryPart.PROCESS.of(entry) == null) {
       throw new ImportException(
@@ -253,21 +229,27 @@ final class HistoryReader {
               + entries.size()
               + " needs a process, and a type of invoke, ok, fail or info: "
               + EdnValues.excerpt(entry));
-    } else if (!isCopy) {
-      entries.add(
-          new HistoryEntry(
-              EntryPart.PROCESS.of(entry),
-              type,
-              function(EntryPart.F.of(entry)),
-              EntryPart.KEY.of(entry),
-              EntryPart.VALUE.of(entry),
-              EntryPart.ERROR.of(entry)));
     }
+    addOnce(
+        new HistoryEntry(
+            EntryPart.INDEX.numberIn(entry),
+            EntryPart.TIME.numberIn(entry),
+            EntryPart.PROCESS.of(entry),
+            type,
+            function(EntryPart.F.of(entry)),
+            EntryPart.KEY.of(entry),
+            EntryPart.VALUE.of(entry),
+            EntryPart.ERROR.of(entry)));
   }
 
-  private static boolean isCopy(Map<?, ?> entry, Map<?, ?> before) {
-    Object index = EntryPart.INDEX.of(entry);
-    return index != null && index.equals(EntryPart.INDEX.of(before)) && entry.equals(before);
+  /** Only its index shows that an entry is a copy of the one before it. */
+  private void addOnce(HistoryEntry entry) {
+    if (entry.index() == HistoryEntry.ABSENT
+        || entries.isEmpty()
+        || entry.index() != entries.getLast().index()
+        || !entry.equals(entries.getLast())) {
+      entries.add(entry);
+    }
   }
 
   private String function(Object value) {
@@ -284,23 +266,26 @@ final class HistoryReader {
     };
   }
 
-  /** All other lines are the log's own. */
-  private void readLines(String text) throws ImportException {
+  /** All other lines are the log's own. Jepsen ends each with a line break. */
+  private void readLines(String text, boolean isWhole, ImportDoubts doubts) throws ImportException {
     Iterator<String> lines = text.lines().iterator();
     for (int number = 1; lines.hasNext(); number++) {
-      Matcher line = LINE.matcher(lines.next());
-      if (line.find()) {
-        HistoryEntry.Type type = typeOf(line.group(2));
-        String function = function(line.group(3).replaceFirst("^:", ""));
-        entries.add(
-            line.group(1).startsWith(":")
-                ? new HistoryEntry("nemesis", type, function, null, line.group(4), null)
-                : ofClient(
-                    Long.parseLong(line.group(1)),
-                    type,
-                    function,
-                    line.group(4),
-                    source + ":" + number));
+      String content = lines.next();
+      Matcher line = LINE.matcher(content);
+      boolean isEntry = line.find();
+      boolean isClient = isEntry && !line.group(1).startsWith(":");
+      if (!lines.hasNext() && !content.isBlank() && text.endsWith(content)) {
+        if (isClient && !isWhole && !CLOSED.matcher(content).find()) {
+          throw new ImportException(
+              ("%s:%d: the last line has no line break, so its value may be cut off; remove it, or"
+                      + " if it is whole give --accept %s")
+                  .formatted(source, number, DoubtKind.UNENDED_LINE));
+        }
+        doubts.add(
+            DoubtKind.UNENDED_LINE, "the last line has no line break, so the file may be cut off");
+      }
+      if (isEntry) {
+        entries.add(ofLine(line, isClient, source + ":" + number));
       }
     }
     if (entries.isEmpty()) {
@@ -311,20 +296,30 @@ final class HistoryReader {
     }
   }
 
-  private static HistoryEntry ofClient(
-      long process, HistoryEntry.Type type, String function, String rest, String place)
-      throws ImportException {
-    TextCursor cursor = new TextCursor(rest);
+  private HistoryEntry ofLine(Matcher line, boolean isClient, String place) throws ImportException {
+    EdnReader reader = new EdnReader(line.group(4));
     try {
-      Object value = PARSER.nextValue(cursor);
-      if (Parser.END_OF_INPUT.equals(value)) {
-        throw new ImportException(place + ": the line has no value; is it cut off?");
-      }
-      String error = rest.substring(Math.min(cursor.at, rest.length())).strip();
-      return new HistoryEntry(process, type, function, null, value, error.isEmpty() ? null : error);
-    } catch (EdnException | IllegalArgumentException e) {
+      return new HistoryEntry(
+          HistoryEntry.ABSENT,
+          HistoryEntry.ABSENT,
+          isClient ? (Object) Long.parseLong(line.group(1)) : "nemesis",
+          typeOf(line.group(2)),
+          function(line.group(3).replaceFirst("^:", "")),
+          null,
+          isClient ? reader.next() : line.group(4),
+          isClient ? errorOf(reader.rest().strip()) : null);
+    } catch (MalformedEdn e) {
       throw new ImportException(
           place + ": its value is not EDN, or it is cut off: " + e.getMessage());
+    }
+  }
+
+  /** An error is printed as a value, unless it is a string. */
+  private static Object errorOf(String text) {
+    try {
+      return text.isEmpty() ? null : value("an error", text);
+    } catch (ImportException _) {
+      return text;
     }
   }
 }

@@ -7,10 +7,15 @@ import java.util.Map;
  * Logs what is inferred of the transactions: their dependencies, and the anomalies that are no
  * cycle.
  */
-record Inferences(RunFolder run) {
-  /** A transaction depends on no failed one, nor on itself. */
+record Inferences(RunFolder run, IsolationLevel level) {
+  /** Notes that its write was read. That shows a commit, unless the level allows dirty reads. */
+  void wasRead(Transaction writer) {
+    writer.tookEffect |= level.isAtLeast(IsolationLevel.Strength.READ_COMMITTED);
+  }
+
+  /** A transaction depends only on others that took effect. */
   void edge(String kind, Transaction from, Transaction to) {
-    if (!from.equals(to) && !from.hasFailed() && !to.hasFailed()) {
+    if (!from.equals(to) && from.tookEffect && to.tookEffect) {
       run.log("dependencies")
           .add(
               EventLog.UNTIMED,

@@ -1,5 +1,6 @@
 package io.cutcheck.importer.jepsen;
 
+import io.cutcheck.importer.DoubtKind;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
 import java.util.Collection;
@@ -13,7 +14,7 @@ import java.util.function.ToIntFunction;
 
 /** Logs the workloads whose reads are each held against an invariant. */
 record InvariantLogs(JepsenHistory history, RunFolder run) {
-  /** Only the read that began last counts, as in Jepsen, so a set may be eventually consistent. */
+  /** Only the reads that no other follows count, so a set may be eventually consistent. */
   void set() throws ImportException {
     Map<String, ClientCall> lastReads = new HashMap<>();
     history.calls().stream()
@@ -27,25 +28,34 @@ record InvariantLogs(JepsenHistory history, RunFolder run) {
       }
       late += add.ended() > lastReads.get(add.keyText()).began() ? 1 : 0;
     }
+    requireARead();
     if (late > 0) {
       history
-          .notes()
+          .doubts()
           .add(
+              DoubtKind.UNJUDGED_CALLS,
               "%d adds are acknowledged only after the last read began, so their loss would not show"
                   .formatted(late));
     }
-    run.declare("key", "", "value", "");
+    run.declare("key", "", "value", "", "read", 0L);
     run.logCalls(
         (call, log) -> {
           if (call.is("add")) {
             RunFolder.complete(
                 call, log, "key", call.keyText(), "value", EdnValues.text(call.argument()));
-          } else if (call.equals(lastReads.get(call.keyText()))) {
+          } else if (call.isOk() && call.ended() >= lastReads.get(call.keyText()).began()) {
             if (call.result() != null && !(call.result() instanceof Collection<?>)) {
               throw call.fault(
                   "its value must list the elements, but is " + EdnValues.excerpt(call.result()));
             }
-            log.add(call.ended(), "last read", null, "key", call.keyText());
+            log.add(
+                call.ended(),
+                "last read",
+                null,
+                "key",
+                call.keyText(),
+                "read",
+                (long) call.ended());
             for (Object member :
                 call.result() == null ? List.of() : (Collection<?>) call.result()) {
               log.add(call.ended(), "member", null, "value", EdnValues.text(member));
@@ -66,6 +76,9 @@ record InvariantLogs(JepsenHistory history, RunFolder run) {
       if (call.is("add") || call.isOk() && call.result() != null) {
         integer(call.is("add") ? call.argument() : call.result(), call);
       }
+    }
+    if (history.calls().stream().noneMatch(it -> it.is("read") && it.isOk())) {
+      history.doubts().add(DoubtKind.UNJUDGED_CALLS, "no read is ok, so no add is judged");
     }
     RunningSums sureRises = sums(it -> it.isOk() && (Long) it.argument() > 0, ClientCall::ended);
     RunningSums sureFalls = sums(it -> it.isOk() && (Long) it.argument() < 0, ClientCall::ended);
@@ -148,8 +161,9 @@ record InvariantLogs(JepsenHistory history, RunFolder run) {
             : first.values().stream().mapToLong(it -> it == null ? 0 : (Long) it).sum();
     if (initial == null) {
       history
-          .notes()
+          .doubts()
           .add(
+              DoubtKind.GUESSED_VALUE,
               "the total is taken to be that of the first read, %d; state it with --initial"
                   .formatted(total));
     }

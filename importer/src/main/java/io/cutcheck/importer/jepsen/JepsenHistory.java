@@ -1,5 +1,7 @@
 package io.cutcheck.importer.jepsen;
 
+import io.cutcheck.importer.DoubtKind;
+import io.cutcheck.importer.ImportDoubts;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
 import java.util.ArrayList;
@@ -8,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,15 +18,76 @@ import java.util.TreeMap;
  * A history's calls, in the order in which they began, and what its nemesis did.
  *
  * @param faults by their places
+ * @param doubts all that is guessed or left unjudged, which the run keeps
  */
 record JepsenHistory(
-    List<ClientCall> calls, SortedMap<Integer, HistoryEntry> faults, List<String> notes) {
-  private static final Set<String> WITHOUT_ARGUMENT =
-      Set.of("read", "get", "dequeue", "drain", "acquire", "release", "generate");
+    List<ClientCall> calls, SortedMap<Integer, HistoryEntry> faults, ImportDoubts doubts) {
 
-  static JepsenHistory of(List<HistoryEntry> entries) throws ImportException {
-    List<ClientCall> calls = new ArrayList<>();
+  static JepsenHistory of(List<HistoryEntry> entries, Optional<Workload> named, ImportDoubts doubts)
+      throws ImportException {
+    requireRisingIndex(entries);
     SortedMap<Integer, HistoryEntry> faults = new TreeMap<>();
+    List<ClientCall> calls = paired(entries, faults, doubts);
+    holdAgainstTimes(entries, calls, doubts);
+    boolean areTransactions =
+        named.map(Workload::isTransactional).orElseGet(() -> Workload.areTransactions(calls));
+    return new JepsenHistory(
+        CallValues.settle(
+            areTransactions ? calls : IndependentKeys.split(calls), areTransactions, doubts),
+        faults,
+        doubts);
+  }
+
+  private static void requireRisingIndex(List<HistoryEntry> entries) throws ImportException {
+    long highest = HistoryEntry.ABSENT;
+    for (int at = 0; at < entries.size(); at++) {
+      long index = entries.get(at).index();
+      if (index != HistoryEntry.ABSENT && index <= highest) {
+        throw new ImportException(
+            ("entry %d: its :index is %d, after %d; sort one history's entries by it, and import"
+                    + " each history by itself")
+                .formatted(at, index, highest));
+      }
+      highest = Math.max(highest, index);
+    }
+  }
+
+  /**
+   * Jepsen's threads read the clock before they add an entry, so neighbours' times may be out of
+   * order. But no call can end before one began that the entries put wholly before it.
+   */
+  private static void holdAgainstTimes(
+      List<HistoryEntry> entries, List<ClientCall> calls, ImportDoubts doubts) {
+    List<ClientCall> byEnd =
+        calls.stream()
+            .filter(it -> it.isOk() && isInvoked(it, entries))
+            .sorted(Comparator.comparingInt(ClientCall::ended))
+            .toList();
+    long latest = HistoryEntry.ABSENT;
+    int ended = 0;
+    for (ClientCall call : calls) {
+      for (; ended < byEnd.size() && byEnd.get(ended).ended() < call.began(); ended++) {
+        latest = Math.max(latest, entries.get(byEnd.get(ended).began()).time());
+      }
+      long time = entries.get(call.ended()).time();
+      if (call.ended() > call.began() && time != HistoryEntry.ABSENT && time < latest) {
+        doubts.add(
+            DoubtKind.ODD_TIMES,
+            "the order of the entries counts, but by its :time entry %d comes before calls that are listed earlier"
+                .formatted(call.ended()));
+        return;
+      }
+    }
+  }
+
+  private static boolean isInvoked(ClientCall call, List<HistoryEntry> entries) {
+    return call.began() >= 0 && entries.get(call.began()).type() == Type.INVOKE;
+  }
+
+  private static List<ClientCall> paired(
+      List<HistoryEntry> entries, Map<Integer, HistoryEntry> faults, ImportDoubts doubts)
+      throws ImportException {
+    List<ClientCall> calls = new ArrayList<>();
     Map<Long, Integer> open = new HashMap<>();
     Map<Long, Integer> latest = new HashMap<>();
     int uninvoked = 0;
@@ -53,13 +116,13 @@ record JepsenHistory(
       calls.add(call(entries.get(began), entries.get(began), began, began));
     }
     calls.sort(Comparator.comparingInt(ClientCall::began).thenComparingInt(ClientCall::ended));
-    List<String> notes = new ArrayList<>();
     if (uninvoked > 0) {
-      notes.add(
+      doubts.add(
+          DoubtKind.MISSING_INVOCATIONS,
           "%d completions have no invocation; each is taken to begin as early as its process allows"
               .formatted(uninvoked));
     }
-    return new JepsenHistory(areKeyed(calls) ? withKeys(calls) : calls, faults, notes);
+    return calls;
   }
 
   /** An operation of a client that was passed over would go unchecked. */
@@ -73,59 +136,22 @@ record JepsenHistory(
 
   private static ClientCall call(HistoryEntry first, HistoryEntry last, int began, int ended)
       throws ImportException {
-    String function = Objects.requireNonNullElse(first.function(), "txn");
-    // A client may choose what it writes only when it does so.
-    boolean isLate = first.value() == null && !WITHOUT_ARGUMENT.contains(function);
     var call =
         new ClientCall(
             (Long) first.process(),
-            function,
+            Objects.requireNonNullElse(first.function(), "txn"),
             last.type() == Type.INVOKE ? Type.INFO : last.type(),
-            first.key(),
-            isLate && last.type() == Type.OK ? last.value() : first.value(),
-            last.type() == Type.OK ? last.value() : null,
+            first.key() == null ? last.key() : first.key(),
+            first.value(),
+            last.value(),
             last.error(),
             began,
             ended);
     if (last.function() != null && !call.is(last.function())) {
       throw call.fault("it is completed as a " + last.function());
+    } else if (last.key() != null && !last.key().equals(call.key())) {
+      throw call.fault("it is completed with another :key, " + EdnValues.excerpt(last.key()));
     }
     return call;
-  }
-
-  /** Whether each value is a pair of a key and a value, as jepsen.independent makes them. */
-  private static boolean areKeyed(List<ClientCall> calls) {
-    return calls.stream().allMatch(it -> it.key() == null && EdnValues.isPair(it.argument()))
-        && calls.stream()
-            .anyMatch(
-                it ->
-                    WITHOUT_ARGUMENT.contains(it.function())
-                        || it.is("cas") && EdnValues.isPair(((List<?>) it.argument()).getLast()));
-  }
-
-  private static List<ClientCall> withKeys(List<ClientCall> calls) throws ImportException {
-    List<ClientCall> keyed = new ArrayList<>();
-    for (ClientCall it : calls) {
-      List<?> pair = (List<?>) it.argument();
-      if (it.isOk()
-          && !(EdnValues.isPair(it.result())
-              && Objects.equals(((List<?>) it.result()).getFirst(), pair.getFirst()))) {
-        throw it.fault(
-            "it is invoked with [key value], but completed with " + EdnValues.excerpt(it.result()));
-      }
-      Object result = it.isOk() ? ((List<?>) it.result()).getLast() : null;
-      keyed.add(
-          new ClientCall(
-              it.process(),
-              it.function(),
-              it.outcome(),
-              pair.getFirst(),
-              pair.getLast(),
-              result,
-              it.error(),
-              it.began(),
-              it.ended()));
-    }
-    return keyed;
   }
 }

@@ -1,6 +1,8 @@
 package io.cutcheck.importer.jepsen;
 
 import io.cutcheck.importer.Decompressor;
+import io.cutcheck.importer.DoubtKind;
+import io.cutcheck.importer.ImportDoubts;
 import io.cutcheck.importer.ImportException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,8 +11,10 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 
@@ -20,9 +24,13 @@ import java.util.stream.Stream;
  * @param workload without one, the history must show it
  * @param level for transactions, Elle's name of a consistency model
  * @param initial in EDN: a register's first value, a counter's, or a bank's total
+ * @param accepted the doubts that the user has ruled out
  */
 public record JepsenImporter(
-    Optional<Workload> workload, Optional<String> level, Optional<String> initial) {
+    Optional<Workload> workload,
+    Optional<String> level,
+    Optional<String> initial,
+    Set<DoubtKind> accepted) {
   private static final int MOST_BYTES = 2_000_000_000;
   private static final List<String> IN_A_STORE =
       List.of("history.edn", "history.json", "history.txt", "jepsen.log");
@@ -31,17 +39,25 @@ public record JepsenImporter(
    * What was written.
    *
    * @param events by process
-   * @param notes what was assumed
+   * @param notes the doubts that were accepted
+   * @param warnings the others, which the run keeps
    */
   public record ImportedHistory(
-      Workload workload, int calls, SortedMap<String, Integer> events, List<String> notes) {}
+      Workload workload,
+      int calls,
+      SortedMap<String, Integer> events,
+      List<String> notes,
+      List<String> warnings) {}
 
   /** Writes the run and its {@code suite.toml} into the folder, or leaves nothing there. */
   public ImportedHistory write(Path input, Path folder) throws ImportException, IOException {
     Path file = Files.isDirectory(input) ? historyIn(input) : input;
-    List<HistoryEntry> entries = HistoryReader.read(file.toString(), textOf(file));
+    ImportDoubts doubts = new ImportDoubts();
+    List<HistoryEntry> entries =
+        HistoryReader.read(
+            file.toString(), textOf(file), accepted.contains(DoubtKind.UNENDED_LINE), doubts);
     try {
-      JepsenHistory history = JepsenHistory.of(entries);
+      JepsenHistory history = JepsenHistory.of(entries, workload, doubts);
       entries.clear();
       return write(history, folder);
     } catch (ImportException e) {
@@ -60,6 +76,9 @@ public record JepsenImporter(
           "--level is for list-append and rw-register, but the workload is " + chosen);
     }
     Object first = initial.isPresent() ? HistoryReader.value("--initial", initial.get()) : null;
+    if (history.calls().stream().noneMatch(ClientCall::isOk)) {
+      history.doubts().add(DoubtKind.UNJUDGED_CALLS, "no call is ok, so there is nothing to judge");
+    }
     try (RunFolder run = new RunFolder(folder, history)) {
       String suite = chosen.suite();
       switch (chosen) {
@@ -70,8 +89,10 @@ public record JepsenImporter(
         case BANK -> suite = new InvariantLogs(history, run).bank(first, suite);
         default -> suite = withoutInitial(chosen, first, history, run);
       }
+      List<String> notes = new ArrayList<>();
+      history.doubts().accept(accepted, notes);
       return new ImportedHistory(
-          chosen, history.calls().size(), run.finish(suite), history.notes());
+          chosen, history.calls().size(), run.finish(suite), notes, history.doubts().warnings());
     }
   }
 

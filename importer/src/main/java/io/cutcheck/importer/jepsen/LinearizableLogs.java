@@ -1,21 +1,19 @@
 package io.cutcheck.importer.jepsen;
 
+import io.cutcheck.importer.DoubtKind;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
-import io.cutcheck.trace.StoredDoubts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Logs the workloads that are judged by linearizability. A completion has all of its operation. */
 record LinearizableLogs(JepsenHistory history, RunFolder run) {
   /** The errors by which a failed compare-and-set says that it found another value. */
-  private static final Pattern MISMATCH =
-      Pattern.compile("\\[?\"?:?(precondition-failed|mismatch)\\b.*", Pattern.DOTALL);
+  private static final Set<String> MISMATCHES = Set.of("precondition-failed", "mismatch");
 
   void register(Object initial) throws ImportException {
     for (ClientCall call : history.calls()) {
@@ -47,9 +45,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
             log.add(call.ended(), call.label(), null);
           } else if (!call.is("cas")) {
             RunFolder.complete(call, log, "key", call.keyText(), "value", value);
-          } else if (call.outcome() == Type.FAIL
-              && call.error() != null
-              && MISMATCH.matcher(EdnValues.text(call.error())).matches()) {
+          } else if (call.outcome() == Type.FAIL && isMismatch(call.error())) {
             log.add(call.ended(), "mismatch cas", null, "key", call.keyText(), "old", old);
           } else {
             RunFolder.complete(call, log, "key", call.keyText(), "old", old, "value", value);
@@ -69,18 +65,12 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
     if (!initial.equals(0L)
         || history.calls().stream().anyMatch(it -> it.key() != null)
         || history.calls().stream().noneMatch(it -> it.isOk() && it.is("write"))) {
-      history
-          .notes()
-          .add(
-              "a register reads nil before any other value, so it has lost its first one. If"
-                  + " registers start empty, leave out --initial");
       return initial;
     }
     String doubt =
         "the register reads nil before any other value, so it is taken to start as nil, and not as"
             + " --initial 0. If it did hold 0, that was lost. If not, leave out --initial";
-    history.notes().add(doubt);
-    run.declare(StoredDoubts.PREFIX + "first-value", doubt);
+    history.doubts().add(DoubtKind.GUESSED_VALUE, doubt);
     return null;
   }
 
@@ -103,6 +93,13 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
       }
     }
     return !cleared.containsAll(absent);
+  }
+
+  /** An error is a word, or a list that starts with one. */
+  private static boolean isMismatch(Object error) {
+    return MISMATCHES.contains(
+        EdnValues.word(
+            error instanceof List<?> parts && !parts.isEmpty() ? parts.getFirst() : error));
   }
 
   /** What it finds or stores; for a compare-and-set, the latter. */

@@ -69,7 +69,7 @@ final class ListInference {
           "it reads %s twice".formatted(EdnValues.excerpt(element)));
       return null;
     } else if (write != null && !write.by.hasFailed()) {
-      write.by.tookEffect = true;
+      out.wasRead(write.by);
       if (write.previousWrite() instanceof Touch earlier && !seen.contains(earlier.value)) {
         out.anomaly(
             "incompatible-order",
@@ -137,7 +137,7 @@ final class ListInference {
             .toList();
     Transaction last = null;
     for (Touch write : order) {
-      if (write != null && !write.by.hasFailed()) {
+      if (write != null && write.by.tookEffect) {
         if (last != null) {
           out.edge("ww", last, write.by);
         }

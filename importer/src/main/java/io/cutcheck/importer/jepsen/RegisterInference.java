@@ -51,7 +51,7 @@ final class RegisterInference {
       }
       Touch write = touch.value == null ? null : out.writeOf(touch.value, touch, true, key);
       if (write != null && !write.by.hasFailed()) {
-        write.by.tookEffect = true;
+        out.wasRead(write.by);
       }
       if (isKnown(touch) && !touch.by.equals(versionOf(touch))) {
         readers.computeIfAbsent(versionOf(touch), _ -> new ArrayList<>()).add(touch.by);

@@ -111,8 +111,14 @@ final class RunFolder implements AutoCloseable {
         changes);
   }
 
-  /** Returns each process's number of events. */
+  /**
+   * Returns each process's number of events. The doubts are the first values of a log of their own.
+   */
   SortedMap<String, Integer> finish(String suite) throws IOException {
+    if (!history.doubts().variables().isEmpty()) {
+      variables.putAll(history.doubts().variables());
+      log("doubts");
+    }
     SortedMap<String, Integer> counts = new TreeMap<>();
     for (Map.Entry<String, EventLog> log : logs.entrySet()) {
       log.getValue().close();

@@ -33,8 +33,7 @@ final class Transaction {
       throw call.fault("its value must list reads and writes, but is " + EdnValues.excerpt(value));
     }
     for (Object item : all) {
-      String word =
-          item instanceof List<?> step && step.size() == 3 ? EdnValues.word(step.getFirst()) : "";
+      String word = wordOf(item);
       if (!word.equals("r") && !word.equals(writing)) {
         throw call.fault(
             "%s is neither [:r key value] nor [:%s key value]"
@@ -44,6 +43,11 @@ final class Transaction {
             new MicroOp(word.equals("r"), ((List<?>) item).get(1), ((List<?>) item).getLast()));
       }
     }
+  }
+
+  /** The first word of a step, or "" for anything else. */
+  static String wordOf(Object item) {
+    return item instanceof List<?> step && step.size() == 3 ? EdnValues.word(step.getFirst()) : "";
   }
 
   boolean hasFailed() {

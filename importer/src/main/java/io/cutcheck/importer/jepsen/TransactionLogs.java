@@ -25,7 +25,7 @@ record TransactionLogs(JepsenHistory history, RunFolder run, IsolationLevel leve
       throw new ImportException("no transaction is ok, so there is nothing to judge");
     }
     run.declare("txn", 0L, "source", 0L, "began", 0L, "ended", 0L, "anomaly", "", "about", "");
-    Inferences out = new Inferences(run);
+    Inferences out = new Inferences(run, level);
     List<Runnable> edges = new ArrayList<>();
     for (KeyVersions key : keys.values()) {
       if (ofLists) {

@@ -53,9 +53,13 @@ public enum Workload {
   static Workload of(List<ClientCall> calls) throws ImportException {
     Set<String> functions = new TreeSet<>();
     calls.forEach(call -> functions.add(call.function()));
+    boolean areTransactions = areTransactions(calls);
     List<Workload> fitting =
         Stream.of(values())
-            .filter(it -> it.functions.containsAll(functions) && it.suits(calls))
+            .filter(
+                it ->
+                    (areTransactions ? it.isTransactional() : it.functions.containsAll(functions))
+                        && it.suits(calls))
             .toList();
     if (fitting.size() != 1) {
       throw new ImportException(
@@ -65,6 +69,11 @@ public enum Workload {
               : "its workload could be any of %s; name it with --workload".formatted(fitting));
     }
     return fitting.getFirst();
+  }
+
+  /** Lists of reads and writes are transactions, whatever their functions are called. */
+  static boolean areTransactions(List<ClientCall> calls) {
+    return Stream.of("r", "w", "append").anyMatch(word -> hasStep(calls, word));
   }
 
   private boolean suits(List<ClientCall> calls) {
@@ -82,10 +91,9 @@ public enum Workload {
 
   private static boolean hasStep(List<ClientCall> calls, String word) {
     for (ClientCall call : calls) {
-      for (Object item : call.argument() instanceof List<?> all ? all : List.of()) {
-        if (item instanceof List<?> step
-            && !step.isEmpty()
-            && EdnValues.word(step.getFirst()).equals(word)) {
+      Object value = call.argument() == null ? call.result() : call.argument();
+      for (Object item : value instanceof List<?> all ? all : List.of()) {
+        if (Transaction.wordOf(item).equals(word)) {
           return true;
         }
       }
