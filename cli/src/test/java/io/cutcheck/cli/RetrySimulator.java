@@ -20,7 +20,8 @@ final class RetrySimulator {
     SWAPS_DESPITE_MISMATCH,
     LOSES_DELETE,
     FORGETS_IDS,
-    READS_STALE
+    READS_STALE,
+    MISSES_A_MISMATCH
   }
 
   private static final int MISMATCH = -1;
@@ -68,7 +69,7 @@ final class RetrySimulator {
     if (bug == RetryBug.NONE) {
       truths.add(Truth.of(false, "register_*"));
     }
-    return truths;
+    return saysMismatch ? truths : truths.stream().map(it -> it.after("only-values/")).toList();
   }
 
   private void call(String client, int more) {
@@ -155,6 +156,7 @@ final class RetrySimulator {
     }
     boolean stores =
         !request.kind.equals("cas")
+            || held == request.value && strikes(RetryBug.MISSES_A_MISMATCH)
             || held == request.old && !strikes(RetryBug.SAYS_MISMATCH_OF_A_MATCH);
     int reply = stores ? request.value : saysMismatch ? MISMATCH : held;
     if (stores
@@ -175,8 +177,7 @@ final class RetrySimulator {
         requests.stream().filter(it -> it.refusals < it.attempts).toList(), 0, order);
   }
 
-  private static boolean linearizes(
-      List<Attempted> left, int value, BiPredicate<Step, Step> order) {
+  private boolean linearizes(List<Attempted> left, int value, BiPredicate<Step, Step> order) {
     List<Step> answers = left.stream().map(it -> it.receipt).filter(it -> it != null).toList();
     return answers.isEmpty()
         || left.stream()
@@ -187,7 +188,10 @@ final class RetrySimulator {
                   int after = stores ? next.value : value;
                   return (next.receipt == null
                           ? after != value
-                          : next.reply == MISMATCH ? !stores : next.reply == after)
+                          : next.reply == MISMATCH
+                              ? !stores
+                              : next.reply == after
+                                  && (stores || !saysMismatch || next.kind.equals("get")))
                       && answers.stream().noneMatch(answer -> order.test(answer, next.call))
                       && linearizes(
                           left.stream().filter(it -> !it.equals(next)).toList(), after, order);

@@ -131,16 +131,24 @@ class SimulatedSuitesTest {
     }
   }
 
+  private static void add(String prefix, String suite, Map<String, Question> questions)
+      throws Exception {
+    // As a cluster gets it.
+    for (Question question : Suite.parse(Suite.parse(suite).toToml()).questions()) {
+      questions.put(prefix + question.name(), question);
+      questions.put(prefix + TIMED + question.name(), question.withSkew(ClockSkew.parse("10")));
+    }
+  }
+
   private static Map<String, Question> questions(String... suites) throws Exception {
     Map<String, Question> questions = new TreeMap<>();
     for (String name : suites) {
-      Suite suite =
-          Suite.parse(Files.readString(Ran.REPOSITORY.resolve("suites/" + name + ".toml")));
-      // As a cluster gets it.
-      for (Question question : Suite.parse(suite.toToml()).questions()) {
-        questions.put(question.name(), question);
-        questions.put(TIMED + question.name(), question.withSkew(ClockSkew.parse("10")));
-      }
+      String text = Files.readString(Ran.REPOSITORY.resolve("suites/" + name + ".toml"));
+      add("", text, questions);
+      add(
+          "only-values/",
+          text.replace("reg_only_values = false", "reg_only_values = true"),
+          questions);
     }
     for (Document.Block block : Document.read("docs/cookbook.md").blocks()) {
       if (block.text().contains("\nquery = ")) {

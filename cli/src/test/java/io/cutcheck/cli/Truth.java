@@ -16,6 +16,11 @@ record Truth(boolean broken, List<String> questions, boolean isPremise) {
     return new Truth(broken, List.of(questions), false);
   }
 
+  /** The same, of the questions that have this before their names. */
+  Truth after(String prefix) {
+    return new Truth(broken, questions.stream().map(prefix::concat).toList(), isPremise);
+  }
+
   static Truth refusedBy(String question) {
     return new Truth(true, List.of(question), true);
   }

@@ -1,0 +1,100 @@
+package io.cutcheck.cli;
+
+import static io.cutcheck.cli.Ran.cutcheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Logs that the shipped suites and recipes could read in two ways. */
+class SuiteReadingsTest {
+  private static final Path SUITES = Ran.REPOSITORY.resolve("suites");
+
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void twoSwapsWinOnlyInAStoreThatHasNoOtherAnswer(boolean onlyValues, int exit) {
+    Ran checked =
+        cutcheck(
+            "check",
+            SUITES.resolve("fixtures/register-two-winning-swaps"),
+            "--suite",
+            SUITES.resolve("register.toml"),
+            "--param",
+            "reg_only_values=" + onlyValues);
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"commit, committed, 0", "abort, aborted, 0", "commit, aborted, 1", "abort, other, 1"})
+  void aDecisionIsComparedByItsMeaning(String first, String second, int exit) throws IOException {
+    String line = "{\"set\":{\"decision\":{\"t1\":\"%s\"}}}\n";
+    Files.writeString(
+        folder.resolve("coordinator.jsonl"), line.formatted(first) + line.formatted(second));
+    Ran checked =
+        cutcheck(
+            "check",
+            folder,
+            "--suite",
+            SUITES.resolve("two-phase-commit.toml"),
+            "--only=tpc_decision_is_final");
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  @Test
+  void theRecipeForRaftNeedsAMessageForASnapshot() throws Exception {
+    Ran checked =
+        cutcheck(
+            "check",
+            SUITES.resolve("fixtures/raft-snapshot-never-sent"),
+            "--suite",
+            recipe("state_machine_safety"),
+            "--only=state_machine_safety");
+    assertThat(checked.exit()).as(checked.out()).isOne();
+  }
+
+  /** All the calls are retries of one request. */
+  @ParameterizedTest
+  @CsvSource({
+    "11, 1, 1, 1",
+    "11, 1, 0, 1",
+    "4, 3, 1, 1",
+    "10, 1, 1, 0",
+    "30, 1, 100, 0",
+    "5, 2, 0, 0"
+  })
+  void theRateLimitCountsEveryCall(int events, int callsEach, int pause, int exit)
+      throws Exception {
+    StringBuilder log = new StringBuilder();
+    for (int event = 0; event < events; event++) {
+      log.append("{\"ts\":%d,\"send\":[".formatted(event * pause));
+      for (int call = 0; call < callsEach; call++) {
+        log.append(call == 0 ? "" : ",")
+            .append(
+                "{\"id\":\"m%d.%d\",\"to\":\"client-1\",\"data\":{\"kind\":\"call\",\"request\":1}}"
+                    .formatted(event, call));
+      }
+      log.append("]}\n");
+    }
+    Path run = Files.createDirectory(folder.resolve("run"));
+    Files.writeString(run.resolve("client-1.jsonl"), log);
+    Ran checked = cutcheck("check", run, "--suite", recipe("rate_limit"));
+    assertThat(checked.exit()).as(checked.out()).isEqualTo(exit);
+  }
+
+  private Path recipe(String question) throws Exception {
+    return Files.writeString(
+        folder.resolve("recipe.toml"),
+        Document.read("docs/cookbook.md").blocks().stream()
+            .map(Document.Block::text)
+            .filter(it -> it.contains("[" + question + "]"))
+            .findFirst()
+            .orElseThrow());
+  }
+}
