@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +21,11 @@ final class ProcessTimeline {
   private final long coarsestTick;
   private final SequencedSet<SpanPoint> unplaced = new LinkedHashSet<>();
   private final List<SpanPoint> ordered = new ArrayList<>();
+
+  /** Null until the first point is asked for, since other timelines still add constraints. */
+  private ReadyPoints allowed;
+
+  private ReadyPoints likely;
 
   ProcessTimeline(String process, long tick, long coarsestTick, List<SpanPoint> points) {
     this.process = process;
@@ -42,18 +46,27 @@ final class ProcessTimeline {
 
   /** The point that should be next, as far as this process can tell. It may wait for another. */
   SpanPoint preferred() {
-    Predicate<SpanPoint> placedOrRemote = point -> point.placed || !point.process().equals(process);
-    Predicate<SpanPoint> allowed = point -> point.certainlyAfter.stream().allMatch(placedOrRemote);
-    return candidates()
-        .filter(allowed.and(point -> point.probablyAfter.stream().allMatch(placedOrRemote)))
-        .findFirst()
-        .or(() -> candidates().filter(allowed).findFirst())
+    if (allowed == null) {
+      allowed = new ReadyPoints(unplaced, point -> point.certainlyAfter.stream());
+      likely =
+          new ReadyPoints(
+              unplaced,
+              point -> Stream.concat(point.certainlyAfter.stream(), point.probablyAfter.stream()));
+    }
+    return likely
+        .first()
+        .filter(this::couldBeNext)
+        .or(() -> allowed.first().filter(this::couldBeNext))
         .orElse(unplaced.getFirst());
+  }
+
+  private boolean couldBeNext(SpanPoint point) {
+    return point.time - unplaced.getFirst().time < tick;
   }
 
   /** The points that could be next, as far as the clock can tell. */
   Stream<SpanPoint> candidates() {
-    return unplaced.stream().takeWhile(point -> point.time - unplaced.getFirst().time < tick);
+    return unplaced.stream().takeWhile(this::couldBeNext);
   }
 
   void place(SpanPoint point) {
@@ -62,6 +75,8 @@ final class ProcessTimeline {
     }
     point.placed = true;
     unplaced.remove(point);
+    allowed.place(point);
+    likely.place(point);
     ordered.add(point);
   }
 
