@@ -10,6 +10,8 @@ public enum DoubtKind {
   ABSENT_CALLERS,
   /** Nothing shows that all the spans of a service are in the input. */
   UNCOUNTED_SPANS,
+  /** An event's text looks like the entry of another, which would then be missing. */
+  MIXED_LINES,
   GUESSED_ORDER,
   ODD_TIMES,
   MERGED_INSTANCES,
@@ -27,7 +29,10 @@ public enum DoubtKind {
 
   /** Whether a run with this doubt can't be sealed. */
   boolean lacksEvents() {
-    return this == LOST_EVENTS || this == ABSENT_CALLERS || this == UNCOUNTED_SPANS;
+    return this == LOST_EVENTS
+        || this == ABSENT_CALLERS
+        || this == UNCOUNTED_SPANS
+        || this == MIXED_LINES;
   }
 
   /** Whether a user who knows the system can rule it out. */

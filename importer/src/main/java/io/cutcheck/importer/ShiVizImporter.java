@@ -106,7 +106,7 @@ public final class ShiVizImporter {
           .ifPresent(
               text ->
                   doubts.add(
-                      DoubtKind.LOST_EVENTS,
+                      DoubtKind.MIXED_LINES,
                       ("%s:%d: this event's text looks like the entry of an event that is missing,"
                               + " so the run is not sealed; see whether writers have mixed their"
                               + " lines")

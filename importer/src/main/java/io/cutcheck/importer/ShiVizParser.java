@@ -216,15 +216,27 @@ final class ShiVizParser {
    * than there are. Any but a host's last entry would be missed by its count.
    */
   static boolean hasSwallowedAnother(String text, VectorClockLog all) {
-    // The name may follow the first writer's text at once, or stand in brackets.
-    List<String> words = List.of(LIKE_A_CLOCK.matcher(text).replaceAll(" ").split("\\s+"));
+    String words = LIKE_A_CLOCK.matcher(text).replaceAll("{}");
     return COUNT
         .matcher(text)
         .results()
         .anyMatch(
             count ->
                 count.group(2).equals(Integer.toString(all.countOf(count.group(1)) + 1))
-                    && words.stream().anyMatch(word -> word.contains(count.group(1))));
+                    && (all.countOf(count.group(1)) > 0
+                        ? words.contains(count.group(1))
+                        : names(words, count.group(1))));
+  }
+
+  /**
+   * The name of a host that is otherwise unknown is a word of its own. Just before a clock, it may
+   * also follow the first writer's text at once.
+   */
+  private static boolean names(String words, String host) {
+    return Pattern.compile(
+            "(?<!%1$s)%2$s(?!%1$s)|%2$s\\W*\\{}".formatted(WORD, Pattern.quote(host)))
+        .matcher(words)
+        .find();
   }
 
   /** Real logs have other output between their events, but a skipped clock is a lost event. */

@@ -185,12 +185,24 @@ class ShiVizImporterTest {
   void aLastEntryThatIsTakenForTheTextOfAnotherLeavesTheRunUnsealed() throws Exception {
     String start = "b {\"b\":1}\nidle\na {\"a\":1}\n";
     for (String lost :
-        List.of("b {\"b\":2}", "c {\"c\":1, \"b\":1}", "leaveb {\"b\":2}", "[b] {\"b\":2}")) {
+        List.of(
+            "b {\"b\":2}",
+            "c {\"c\":1, \"b\":1}",
+            "leaveb {\"b\":2}",
+            "[b] {\"b\":2}",
+            "leavec {\"c\":1}")) {
       ImportResult imported = read(start + lost + "\nenter\n", ShiVizImporter.GOVECTOR_PATTERN);
       assertAnEntryIsSwallowed(imported);
       assertThat(trace(imported).sealed()).isFalse();
     }
-    for (String text : List.of("got b {\"b\":1}", "put {\"x\":1}", "put x {\"x\":5}")) {
+    for (String text :
+        List.of(
+            "got b {\"b\":1}",
+            "put {\"x\":1}",
+            "put x {\"x\":5}",
+            "sent {\"n\":1}",
+            "invalid request {\"id\":1}",
+            "new terms {\"term\":1}")) {
       ImportResult imported = read(start + text + "\n", ShiVizImporter.GOVECTOR_PATTERN);
       assertThat(imported.warnings()).isEmpty();
       assertThat(trace(imported).sealed()).isTrue();
@@ -256,7 +268,7 @@ class ShiVizImporterTest {
   private static void assertAnEntryIsSwallowed(ImportResult imported) {
     assertThat(imported.warnings())
         .satisfiesExactly(
-            text -> assertThat(text).startsWith("app.log:3:").endsWith("(lost-events)"),
+            text -> assertThat(text).startsWith("app.log:3:").endsWith("(mixed-lines)"),
             text -> assertThat(text).startsWith("app.log:5:").endsWith("(skipped-input)"));
   }
 
