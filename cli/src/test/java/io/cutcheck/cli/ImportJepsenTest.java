@@ -105,6 +105,10 @@ class ImportJepsenTest {
           0 info txn [[:append 1 1]]; 1 ok txn [[:r 1 []]]; 1 ok txn [[:r 1 [1]]]    @ @
           0 fail txn [[:append 1 1]]; 1 ok txn [[:r 1 [1]]]                          @ --level=read-committed @ cause: G1a
           0 fail txn [[:append 1 1]]; 1 ok txn [[:r 1 [1]]]                          @ --level=read-uncommitted @
+          0 ok txn [[:w 0 1] [:w 1 2]]; 1 ok txn [[:r 0 1] [:w 1 3]]; 2 ok txn [[:r 1 2] [:w 0 4]] @ --level=serializable @ cause: G2-item
+          0 ok txn [[:w 0 1] [:w 1 2]]; 1 ok txn [[:r 0 1] [:w 1 3]]; 2 ok txn [[:r 1 2] [:w 0 4]] @ --level=snapshot-isolation @
+          0 ok txn [[:w 0 1] [:w 1 2]]; 1 ok txn [[:r 0 1] [:w 0 3] [:w 1 4]]; 2 ok txn [[:r 0 3] [:r 1 2]] @ --level=snapshot-isolation @ cause: G-single-item
+          0 ok txn [[:w 0 1] [:w 1 2]]; 1 ok txn [[:w 0 3] [:w 1 4]]; 2 ok txn [[:r 0 3] [:r 1 2]] @ --level=snapshot-isolation @ cause: G-
           0 ok txn [[:w 1 1] [:w 1 2]]; 1 ok txn [[:r 1 1]]                          @ --level=read-committed @ cause: G1b
           0 ok txn [[:w 1 1]]; 1 ok txn [[:r 1 7]]                                   @ --level=read-uncommitted @ cause: garbage-read
           0 ok txn [[:append 1 1] [:append 1 2]]; 1 ok txn [[:r 1 [2 1]]]            @ @ cause: incompatible-order
@@ -205,7 +209,6 @@ class ImportJepsenTest {
       textBlock =
           """
           1 ok read []; 0 ok add 1; 1 info read nil                     @ unjudged-calls
-          0 info write 1; 1 info read nil                               @ unjudged-calls
           0 ok transfer {}; 1 ok read {0 45, 1 50}                      @ guessed-value
           0 invoke write nil; 0 +ok write 1; 1 info write nil; 0 ok read nil @ guessed-value
           0 ok write 1; 1 +ok read 1                                    @ missing-invocations
@@ -219,6 +222,17 @@ class ImportJepsenTest {
     Path accepted = folder.resolve("accepted");
     cutcheck("import", "jepsen", file, "--out", accepted, "--accept", doubt);
     assertThat(strictly(accepted)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0 info write 1; 1 info read nil, --initial=1",
+    "0 ok add 1; 1 info read nil, --workload=counter"
+  })
+  void aHistoryWithNothingToJudgeHasADoubt(String history, String option) throws IOException {
+    Path file = Files.writeString(folder.resolve("history.edn"), edn(history));
+    assertThat(importing(file, option).err()).contains("(unjudged-calls)");
+    assertThat(strictly(folder.resolve("run"))).isEqualTo(2);
   }
 
   /** The register holds 125, and the last line is that of the table. A tilde is a line break. */

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What is inferred of a faulty database's transactions, against a search of all their orders. It
- * may raise no false alarm; and where a last read shows all of each list, it may miss nothing.
+ * may raise no false alarm; and in these small histories, which end with a read of each key, it may
+ * miss nothing.
  */
 class RandomTransactionsTest {
   private static final int RUNS = Integer.getInteger("runs", 150);
@@ -48,6 +49,7 @@ class RandomTransactionsTest {
     "list-append, snapshot-isolation",
     "list-append, strong-snapshot-isolation",
     "rw-register, strict-serializable",
+    "rw-register, serializable",
     "rw-register, strong-session-serializable",
     "rw-register, snapshot-isolation",
     "rw-register, strong-snapshot-isolation"
@@ -74,9 +76,7 @@ class RandomTransactionsTest {
           new OrderOfCommits(lists, level)
               .exists(
                   history.stream().filter(it -> !it.outcome.equals("fail")).toList(), List.of());
-      assertThat(fails ? !isValid : isValid || !lists)
-          .as("fails: %s, on%n%s", fails, Files.readString(file))
-          .isTrue();
+      assertThat(fails != isValid).as("fails: %s, on%n%s", fails, Files.readString(file)).isTrue();
       failures += fails ? 1 : 0;
     }
     assertThat(failures).isBetween(RUNS / 20, RUNS * 9 / 10);

@@ -26,6 +26,7 @@ class SharedSuitesTest {
     "money.toml, suites/fixtures/transfer, 1 question",
     "deadlock.toml, suites/fixtures/locks-in-order, 0 questions",
     "deadlock-detector.toml, suites/fixtures/victim-of-a-real-cycle, 0 questions",
+    "deadlock-detector.toml, suites/fixtures/victim-aborted-on-two-servers, 0 questions",
     "isolation.toml, suites/fixtures/txns-in-turn, 0 questions",
     "register.toml, suites/fixtures/register-one-server, 0 questions"
   })

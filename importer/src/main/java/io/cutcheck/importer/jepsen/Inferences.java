@@ -2,12 +2,27 @@ package io.cutcheck.importer.jepsen;
 
 import io.cutcheck.importer.jepsen.KeyVersions.Touch;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Logs what is inferred of the transactions: their dependencies, and the anomalies that are no
  * cycle.
  */
-record Inferences(RunFolder run, IsolationLevel level) {
+final class Inferences {
+  private final RunFolder run;
+  private final IsolationLevel level;
+  private Optional<DependencyGraph> graph = Optional.empty();
+
+  Inferences(RunFolder run, IsolationLevel level) {
+    this.run = run;
+    this.level = level;
+  }
+
+  /** The edges from now on also go into this. */
+  void copyTo(DependencyGraph copy) {
+    graph = Optional.of(copy);
+  }
+
   /** Notes that its write was read. That shows a commit, unless the level allows dirty reads. */
   void wasRead(Transaction writer) {
     writer.tookEffect |= level.isAtLeast(IsolationLevel.Strength.READ_COMMITTED);
@@ -16,6 +31,7 @@ record Inferences(RunFolder run, IsolationLevel level) {
   /** A transaction depends only on others that took effect. */
   void edge(String kind, Transaction from, Transaction to) {
     if (!from.equals(to) && from.tookEffect && to.tookEffect) {
+      graph.ifPresent(it -> it.add(kind, from, to));
       run.log("dependencies")
           .add(
               EventLog.UNTIMED,

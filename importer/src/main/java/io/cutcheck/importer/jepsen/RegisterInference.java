@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Infers what it can of the order of one register's versions, as Elle does. Nil comes first, and a
@@ -57,6 +58,17 @@ final class RegisterInference {
         readers.computeIfAbsent(versionOf(touch), _ -> new ArrayList<>()).add(touch.by);
       }
     }
+  }
+
+  /** Those that took effect. */
+  Stream<Transaction> writers() {
+    return key.writes.values().stream()
+        .filter(it -> it.by.tookEffect && !it.isIntermediate)
+        .map(it -> it.by);
+  }
+
+  List<Transaction> readersOf(Transaction version) {
+    return readers.getOrDefault(version, List.of());
   }
 
   private boolean isKnown(Touch touch) {
@@ -133,7 +145,7 @@ final class RegisterInference {
     }
   }
 
-  private void order(String kind, Transaction earlier, Transaction later, Transaction witness) {
+  void order(String kind, Transaction earlier, Transaction later, Transaction witness) {
     if (Objects.equals(earlier, later) || !ordered.add(Arrays.asList(earlier, later))) {
       return;
     } else if (later == null) {
@@ -143,6 +155,6 @@ final class RegisterInference {
       out.edge(kind, earlier, later);
       followers.add(later);
     }
-    readers.getOrDefault(earlier, List.of()).forEach(reader -> out.edge("rw", reader, later));
+    readersOf(earlier).forEach(reader -> out.edge("rw", reader, later));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Logs transactions, and what is inferred of them. The suite looks for the cycles. */
 record TransactionLogs(JepsenHistory history, RunFolder run, IsolationLevel level) {
@@ -26,25 +27,42 @@ record TransactionLogs(JepsenHistory history, RunFolder run, IsolationLevel leve
     }
     run.declare("txn", 0L, "source", 0L, "began", 0L, "ended", 0L, "anomaly", "", "about", "");
     Inferences out = new Inferences(run, level);
-    List<Runnable> edges = new ArrayList<>();
-    for (KeyVersions key : keys.values()) {
-      if (ofLists) {
-        edges.add(new ListInference(key, out)::logEdges);
-      } else {
-        RegisterInference register = new RegisterInference(key, out);
-        edges.add(() -> register.logEdges(level));
+    if (ofLists) {
+      List<ListInference> lists = new ArrayList<>();
+      for (KeyVersions key : keys.values()) {
+        lists.add(new ListInference(key, out));
       }
-    }
-    edges.forEach(Runnable::run);
-    if (level.order().equals("process")) {
+      lists.forEach(ListInference::logEdges);
       logSessions(transactions, out);
+    } else {
+      logRegisters(
+          transactions,
+          keys.values().stream().map(key -> new RegisterInference(key, out)).toList(),
+          out);
     }
     logCalls(transactions);
   }
 
-  private static void logSessions(List<Transaction> transactions, Inferences out) {
+  /** Below snapshot isolation, no order of versions that the dependencies allow makes a cycle. */
+  private void logRegisters(
+      List<Transaction> transactions, List<RegisterInference> registers, Inferences out) {
+    Optional<DependencyGraph> graph =
+        level.isAtLeast(IsolationLevel.Strength.SNAPSHOT_ISOLATION)
+            ? Optional.of(
+                new DependencyGraph(
+                    transactions.stream().filter(it -> it.tookEffect).toList(), level))
+            : Optional.empty();
+    graph.ifPresent(out::copyTo);
+    registers.forEach(it -> it.logEdges(level));
+    logSessions(transactions, out);
+    int steps = transactions.stream().mapToInt(it -> it.steps.size()).sum();
+    graph.ifPresent(it -> ImpliedVersionOrder.infer(it, registers, steps));
+  }
+
+  private void logSessions(List<Transaction> transactions, Inferences out) {
     Map<Long, Transaction> latest = new HashMap<>();
-    for (Transaction next : transactions) {
+    for (Transaction next :
+        level.order().equals("process") ? transactions : List.<Transaction>of()) {
       if (next.tookEffect && latest.get(next.call.process()) instanceof Transaction earlier) {
         out.edge("process", earlier, next);
       }

@@ -39,14 +39,11 @@ final class Invocations {
     this.rows = rows;
     keyOfNode.defaultReturnValue(NO_KEY);
     rows.allMatch(IntStream.range(0, rows.size()).toArray(), this::add);
-    boolean repeats = false;
     for (int key = 0; key < byKey.size(); key++) {
-      repeats |= classify(key);
+      classify(key);
     }
     CheckScope.EventOrdering ordering = scope.ordering();
-    this.isValid =
-        (!repeats || all.stream().anyMatch(it -> it.stores() && it.isAnswered()))
-            && all.stream().allMatch(it -> isSound(it, ordering));
+    this.isValid = all.stream().allMatch(it -> isSound(it, ordering));
   }
 
   private boolean add(Invocation it) {
@@ -61,8 +58,7 @@ final class Invocations {
     return byKey.get(key).add(all.getLast());
   }
 
-  /** Returns whether it stores the zero, or one value twice. */
-  private boolean classify(int key) {
+  private void classify(int key) {
     LongSet stored = new LongOpenHashSet(2);
     stored.add(0);
     boolean repeats = false;
@@ -76,7 +72,6 @@ final class Invocations {
       }
     }
     (repeats || !isPlain ? otherKeys : uniqueKeys).set(key);
-    return repeats;
   }
 
   private static boolean isSound(Invocation it, CheckScope.EventOrdering ordering) {
