@@ -10,12 +10,13 @@ So `--initial 5` passed a store that answered nil to every read, and one in whic
 | rule | |
 | --- | --- |
 | nil can't be read once a write has certainly taken effect | held already: a register that starts as nil never returns to it. It says nothing of the time before |
-| `--initial` is always the first value | right by the definition, and fails those 89 |
+| `--initial` is always the first value | right by the definition, and fails those 89. **Chosen in the end** |
 | refuse a history that reads nil first | refuses the same 89 |
-| **`--initial` is the first value, unless the history is of just that kind; and then the run keeps a doubt** | chosen |
+| `--initial` is the first value, unless the history is of just that kind; and then the run keeps a doubt | chosen at first. A lost 0 still exited 0 |
 
 **What can't be told.** `read nil; write 1; read 1`, with `--initial 0`, is how the valid `mongodb-v0-ack-rollback-2` begins. It is also what a register gives that held 0 and lost it before the first read.
-The input is the same, so no rule passes one and fails the other. That case alone still exits 0, with a warning in every check, and does not pass `--strict`.
-Nothing but the public labels makes 0 differ from 5. Without them, `LinearizableLogs.firstValue` would be deleted.
+The input is the same, so no rule passes one and fails the other. Nothing but the public labels made 0 differ from 5, so the exception is deleted.
 
-**Tests.** `ImportJepsenTest` has other first values, keys, a register that is never written, and the doubt. `open-bugs/lost-first-value-passes` shows the case that is left, and is expected to fail.
+**Cost.** With Knossos's `--initial 0`, exactly those 89 public histories now fail. Without that option, which is what their stores did, all 120 get upstream's answer.
+
+**Tests.** `ImportJepsenTest` has other first values, keys, a register that is never written, and a lost 0.

@@ -42,6 +42,10 @@ class ImportJepsenTest {
           0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ @
           0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ --initial=5 @ not linearizable
           0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1                @ --initial=5 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read 1                                   @ --initial=0 @ not linearizable
+          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1                @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read nil                                 @ --initial=0 @ not linearizable
+          0 ok read nil; 0 ok write 1; 0 ok read 0                                   @ --initial=0 @ not linearizable
           0 ok read nil; 0 fail write 1; 1 ok read nil                               @ --initial=0 @ not linearizable
           0 ok read nil; 1 info write 1; 0 ok read nil                               @ --initial=0 @ not linearizable
           0 ok cas [nil 1]; 0 ok read 1                                              @ --initial=0 @ not linearizable
@@ -134,29 +138,6 @@ class ImportJepsenTest {
     assertThat(checked.out())
         .contains(failure == null ? "as expected" : failure)
         .doesNotContain("warning");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '@',
-      textBlock =
-          """
-          0 ok read nil; 0 ok write 1; 0 ok read 1                    @ 0
-          0 invoke write 1; 1 ok read nil; 0 +ok write 1; 1 ok read 1 @ 0
-          0 ok read nil; 0 ok write 1; 0 ok read nil                  @ 1
-          0 ok read nil; 0 ok write 1; 0 ok read 0                    @ 1
-          """)
-  void aRegisterThatMayHaveLostItsZeroKeepsADoubtAndNeverPassesStrictly(String history, int exit)
-      throws IOException {
-    Ran imported =
-        importing(Files.writeString(folder.resolve("history.edn"), edn(history)), "--initial=0");
-    assertThat(imported.err()).contains("If it did hold 0, that was lost");
-    Ran checked = check();
-    assertThat(checked.exit()).as(checked.out() + checked.err()).isEqualTo(exit);
-    assertThat(checked.out() + checked.err()).contains("the import has a doubt (guessed-value)");
-    Path run = folder.resolve("run");
-    assertThat(cutcheck("check", run, "--suite", run.resolve("suite.toml"), "--strict").exit())
-        .isNotZero();
   }
 
   @ParameterizedTest

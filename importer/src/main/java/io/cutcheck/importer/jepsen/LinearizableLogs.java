@@ -1,12 +1,8 @@
 package io.cutcheck.importer.jepsen;
 
-import io.cutcheck.importer.DoubtKind;
 import io.cutcheck.importer.ImportException;
 import io.cutcheck.importer.jepsen.HistoryEntry.Type;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -31,7 +27,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
                             && EdnValues.isNonZeroInteger(oldOf(it)));
     Object zero = EdnValues.logged(null, integers);
     run.declare("key", "", "value", zero, "old", zero);
-    start(EdnValues.logged(firstValue(initial), integers), initial != null, "ok write");
+    start(EdnValues.logged(initial, integers), initial != null, "ok write");
     run.logCalls(
         (call, log) -> {
           Object value = EdnValues.logged(valueOf(call), integers);
@@ -46,48 +42,6 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
             RunFolder.complete(call, log, "key", call.keyText(), "old", old, "value", value);
           }
         });
-  }
-
-  /**
-   * It is {@code initial}, but for one kind of history. Knossos's tests give a lone register the
-   * model's value 0, though it is nil until a client writes it. A register that has lost its 0 has
-   * the same history, so that run keeps a doubt (journal/bugs/lost-first-value-passes.md).
-   */
-  private Object firstValue(Object initial) {
-    if (initial == null || !readsNilFirst()) {
-      return initial;
-    }
-    if (!initial.equals(0L)
-        || history.calls().stream().anyMatch(it -> it.key() != null)
-        || history.calls().stream().noneMatch(it -> it.isOk() && it.is("write"))) {
-      return initial;
-    }
-    String doubt =
-        "the register reads nil before any other value, so it is taken to start as nil, and not as"
-            + " --initial 0. If it did hold 0, that was lost. If not, leave out --initial";
-    history.doubts().add(DoubtKind.GUESSED_VALUE, doubt);
-    return null;
-  }
-
-  /**
-   * Whether a key reads nil before anything shows another value, and no client stores nil in it.
-   */
-  private boolean readsNilFirst() {
-    Map<String, Integer> shownAt = new HashMap<>();
-    Set<String> absent = new HashSet<>();
-    Set<String> cleared = new HashSet<>();
-    for (ClientCall call : history.calls()) {
-      boolean isNil = valueOf(call) == null;
-      if (isNil && !call.is("read") && call.outcome() != Type.FAIL) {
-        cleared.add(call.keyText());
-      } else if (call.isOk() && !isNil) {
-        shownAt.merge(call.keyText(), call.ended(), Math::min);
-      } else if (call.isOk()
-          && call.began() < shownAt.getOrDefault(call.keyText(), Integer.MAX_VALUE)) {
-        absent.add(call.keyText());
-      }
-    }
-    return !cleared.containsAll(absent);
   }
 
   /** An error is a word, or a list that starts with one. */
