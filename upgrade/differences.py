@@ -67,8 +67,8 @@ MEANT: list[tuple[str, str, str, Change]] = [
     ("d6bdd11|0a21eca", RESUMED, r"/reason/key$", becomes("an event changing x")),
     ("d6bdd11|0a21eca", RESUMED, r"/reason/sentences$", lambda _, now: "n0.jsonl:2" in now[0]),
     ("d6bdd11|0a21eca", r"/batches/searches/checks/slow/digest$", r"/groups/0/key$", becomes("an event changing x")),
-    (FROM_3_0, r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$", any_number),
-    (FROM_3_0, r"/batches$", r"/batches/0/changed$", any_number),
+    (f"{FROM_3_0}|54ea5597", r"/batches/searches/checks/slow/digest$", r"/costs/.*millis$", any_number),
+    (f"{FROM_3_0}|54ea5597", r"/batches$", r"/batches/0/changed$", any_number),
     # A report with no verdict names the engine that is running.
     (ALL, r"/runs/cancelled/checks/slow$", r"/engine$", newer),
     # Such a gate's answer was not stored, so the batch is no pass until it is gated again. Nor does its --since count.
