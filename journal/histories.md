@@ -87,7 +87,7 @@ Three choices were needed to agree:
 - Porcupine takes each failed compare-and-set for a mismatch, and Knossos takes none. The default is Knossos's, unless the error says so. All 102 of etcd get Porcupine's answer even so.
 - Knossos lets a read of nil match anything, and 89 of its valid histories have such a read though its model starts at 0. At first we ignored those reads where the register could never hold nil, which passed a store
   that loses a key. But in all 120 of its register histories, each such read begins before any answer has shown another value: the key had not been created. So such a key starts as nil, and every read counts.
-  Taking `--initial` as a write that may come at any time was the other rule; it would pass a stale read of that value. That excuse was too wide, and [is now narrow](bugs/lost-first-value-passes.md).
+  Taking `--initial` as a write that may come at any time was the other rule; it would pass a stale read of that value. That excuse was too wide, and [is now gone](bugs/lost-first-value-passes.md).
 - A counter that is never read passes, with a warning.
 
 We infer more than Elle does by default: that a write follows what its transaction read, and at the strong levels that a register's versions keep real time. Both follow from the level.

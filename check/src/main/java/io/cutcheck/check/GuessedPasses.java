@@ -55,7 +55,10 @@ record GuessedPasses(Trace trace) {
             .toList();
     boolean readsLabels = predicate.contains(Expr.StateProperty.class::isInstance);
     if (SingleState.decides(predicate) && read.size() + (readsLabels ? 1 : 0) <= 1) {
-      return count(read, UnprovenOrder.VALUES) > 0;
+      // Whether an event still has the initial value depends on which one is first.
+      return count(read, UnprovenOrder.VALUES) > 0
+          || predicate.contains(GuessedPasses::rangesOverEvents)
+              && count(read, UnprovenOrder.NEIGHBOURS) > 0;
     }
     return count(read, UnprovenOrder.MOMENTS) > 0
         || count(read, UnprovenOrder.NEIGHBOURS) > 1

@@ -76,6 +76,37 @@ class CoarseClockTest {
     assertThat(cutcheck("check", accepted, "--query", OVERLAP, "--strict").exit()).isZero();
   }
 
+  /** On Java 8 only a root's start is round, and its whole trace is early with it. */
+  @Test
+  void norDoesOneOfChildrenWhoseRootsAreRounded() throws Exception {
+    List<TimedSpan> spans =
+        List.of(
+            new TimedSpan("a", 1, 0, 1, "request", 0, 30_000_011),
+            new TimedSpan("a", 2, 0, 1, "request", 3 * MS, 40_000_013),
+            new TimedSpan("a", 3, 1, 1, "write", 6_000_017, 10_100_019),
+            new TimedSpan("a", 4, 2, 1, "write", 10_300_023, 20_000_029));
+    assertThat(cutcheck("check", imported("run", spans, "odd-times"), "--query", OVERLAP).exit())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void aGuessOfTheFirstEventWithholdsAPassAboutEvents() throws Exception {
+    String login =
+        new TimedSpan("a", 1, 0, 1, "login", 0, 298_141)
+            .export()
+            .replace(
+                "\"name\"",
+                "\"attributes\":[{\"key\":\"user\",\"value\":{\"intValue\":\"7\"}}],\"name\"");
+    Path file =
+        Files.writeString(
+            scratch.resolve("spans.json"),
+            login + new TimedSpan("a", 2, 0, 1, "work", 0, 2_101_477).export());
+    Path run = scratch.resolve("run");
+    cutcheck("import", "otlp", file, "--out", run);
+    String query = "possibly any(e.user == 0 for e in events)";
+    assertThat(cutcheck("check", run, "--query", query).exit()).isEqualTo(3);
+  }
+
   @Test
   void norDoesOneThatAStepOfTheClockHides() throws Exception {
     List<TimedSpan> spans =

@@ -143,6 +143,14 @@ public final class OtlpImporter {
 
   private void holdAgainstCounts(ImportDoubts doubts) {
     counts.shortfall(spans.all()).ifPresent(why -> doubtLoss(why, doubts));
+    for (String process : counts.shared()) {
+      doubts.add(
+          DoubtKind.MERGED_INSTANCES,
+          ("%.128s: several SDKs have counted spans under this name. Unless it has only restarted,"
+               + " they are merged into one process, which hides races between them. Set the SDK up"
+               + " after a fork, with a service.instance.id for each")
+              .formatted(process));
+    }
     List<String> uncounted = counts.uncounted(spans.all());
     if (!uncounted.isEmpty()) {
       doubts.add(

@@ -133,6 +133,7 @@ final class ProcessTimeline {
     boolean rounded =
         point.time % coarsestTick == 0
             || point.span.start() % coarsestTick == 0
+            || point.anchor % coarsestTick == 0
             || point.span.duration() == 0;
     return rounded ? coarsestTick : tick;
   }

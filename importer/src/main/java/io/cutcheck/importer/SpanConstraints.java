@@ -38,6 +38,7 @@ final class SpanConstraints {
   private final Map<String, Long> ticks = new HashMap<>();
   private final Set<String> contradicted = new LinkedHashSet<>();
   private final List<String> movedEvents = new ArrayList<>();
+  private final Map<String, Long> anchors = new HashMap<>();
   private final Map<String, SpanPoint> starts = new HashMap<>();
   private final Map<String, SpanPoint> ends = new HashMap<>();
   private final Map<String, TreeMap<Long, SpanPoint>> pointsByTime = new HashMap<>();
@@ -80,6 +81,7 @@ final class SpanConstraints {
   private ProcessTimeline timeline(String process, List<OtlpSpan> own) {
     List<SpanPoint> points = new ArrayList<>();
     own.forEach(span -> split(span, points));
+    points.forEach(point -> point.anchor = anchorOf(point.span));
     pointsByTime.put(process, new TreeMap<>());
     points.forEach(point -> pointsByTime.get(process).put(point.time, point));
     long tick = ClockResolution.usual(own);
@@ -88,6 +90,23 @@ final class SpanConstraints {
     groups(own, span -> span.origin().scope()).forEach(scope -> endInExportOrder(scope, tick));
     groups(own, span -> Objects.toString(span.parent())).forEach(group -> takeTurns(group, tick));
     return new ProcessTimeline(process, tick, ClockResolution.coarsest(points, tick), points);
+  }
+
+  /** Each span on the way is noted at once, which also ends a cycle of parents. */
+  private long anchorOf(OtlpSpan span) {
+    List<OtlpSpan> path = new ArrayList<>();
+    OtlpSpan root = span;
+    while (anchors.putIfAbsent(root.id(), root.start()) == null) {
+      path.add(root);
+      if (!root.remoteParent()
+          && spans.get(root.parent()) instanceof OtlpSpan parent
+          && parent.process().equals(span.process())) {
+        root = parent;
+      }
+    }
+    long anchor = anchors.get(root.id());
+    path.forEach(it -> anchors.put(it.id(), anchor));
+    return anchor;
   }
 
   private void split(OtlpSpan span, List<SpanPoint> points) {

@@ -42,6 +42,11 @@ final class SpanCounts {
   /** By process, and then by their start. */
   private final Map<String, Map<Long, CountedPeriod>> periods = new HashMap<>();
 
+  /** The start of each cumulative count. One SDK has one, so a second start is another SDK's. */
+  private final Map<List<?>, Long> firstStarts = new HashMap<>();
+
+  private final Set<String> shared = new TreeSet<>();
+
   void add(Resource resource, Metric metric) throws ImportException {
     if (!METRIC.equals(metric.getName())) {
       return;
@@ -54,6 +59,12 @@ final class SpanCounts {
         throw new ImportException("over " + MOST_SERIES + " counts of spans; import a shorter run");
       }
       Set<KeyValue> labels = Set.copyOf(point.getAttributesList());
+      if (metric.getSum().getAggregationTemporality()
+              == AggregationTemporality.AGGREGATION_TEMPORALITY_CUMULATIVE
+          && firstStarts.computeIfAbsent(List.of(about, labels), _ -> point.getStartTimeUnixNano())
+              != point.getStartTimeUnixNano()) {
+        shared.add(process);
+      }
       started.merge(
           new Series(process, List.of(about, labels), point.getStartTimeUnixNano()),
           point.hasAsDouble() ? (long) point.getAsDouble() : point.getAsInt(),
@@ -78,13 +89,13 @@ final class SpanCounts {
     return periods.getOrDefault(process, Map.of()).values();
   }
 
-  /** For each process its count, and then the three parts of each period. */
+  /** For each process its count, whether it is shared, and then the three parts of each period. */
   byte[] saved() throws IOException {
     var totals = new Properties();
     byProcess()
         .forEach(
             (process, count) -> {
-              var text = new StringBuilder(count.toString());
+              var text = new StringBuilder(count + " " + shared.contains(process));
               periodsOf(process)
                   .forEach(
                       it -> text.append(" " + it.from() + " " + it.until() + " " + it.isDelta()));
@@ -103,7 +114,10 @@ final class SpanCounts {
       for (String process : totals.stringPropertyNames()) {
         String[] words = totals.getProperty(process).split(" ");
         restored.merge(process, Long.parseLong(words[0]), Math::max);
-        for (int at = 1; at + 2 < words.length; at += 3) {
+        if (words.length > 1 && Boolean.parseBoolean(words[1])) {
+          shared.add(process);
+        }
+        for (int at = 2; at + 2 < words.length; at += 3) {
           add(
               process,
               new CountedPeriod(
@@ -115,6 +129,11 @@ final class SpanCounts {
     } catch (IllegalArgumentException e) {
       throw new ImportException(source + ": not a listener's counts of spans: " + e.getMessage());
     }
+  }
+
+  /** The processes under whose name several SDKs have counted. */
+  Set<String> shared() {
+    return shared;
   }
 
   /** Which process has sent fewer spans than it has started, if any has. */

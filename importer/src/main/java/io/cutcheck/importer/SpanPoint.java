@@ -33,6 +33,12 @@ final class SpanPoint {
    */
   SpanPoint probableResponse;
 
+  /**
+   * The start of its span's outermost ancestor in this process. Java's SDK reads the wall clock
+   * only there.
+   */
+  long anchor;
+
   /** Whether the point has its place in the order. */
   boolean placed;
 

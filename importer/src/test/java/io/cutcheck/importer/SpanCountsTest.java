@@ -39,13 +39,14 @@ class SpanCountsTest {
   @CsvSource({
     "web 5 2,",
     "web 5 1; web 5 2; web 5 2; idle 5 0,",
-    "web 5 1; web 6 1,",
+    "web 5 1 6 delta; web 6 1 30 delta,",
     "web 5 1 15 delta; web 15 1 25 delta,",
-    "web 5 1 15; web 18 1 25,",
+    "web 5 1; web 6 1, merged-instances",
+    "web 5 1 15; web 18 1 25, merged-instances",
     "web 5 2 15, uncounted-spans",
     "web 5 1 12 delta; web 18 1 25 delta, uncounted-spans",
     "web 15 2 25 delta, uncounted-spans",
-    "web 5 1 8; web 18 1 25, uncounted-spans",
+    "web 5 1 8; web 18 1 25, uncounted-spans merged-instances",
     "web 5 3, lost-events",
     "web 5 2; db 5 1, lost-events",
     "web 5 1, uncounted-spans",
@@ -82,12 +83,14 @@ class SpanCountsTest {
     for (OtlpImporter importer : List.of(listener, later, ofFiles)) {
       ImportResult result = importer.finish(ImportOptions.NONE, TimestampUnit.MS);
       String log = result.runs().getFirst().logs().get("web@1.jsonl");
-      if (doubt == null) {
+      List<String> doubts = doubt == null ? List.of() : List.of(doubt.split(" "));
+      assertThat(result.warnings())
+          .map(it -> it.replaceFirst(".*\\((.*)\\)$", "$1"))
+          .isEqualTo(doubts);
+      if (List.of("merged-instances").containsAll(doubts)) {
         assertThat(log).contains("{\"end\":4}");
-        assertThat(result.warnings()).isEmpty();
       } else {
         assertThat(log).doesNotContain("{\"end\":");
-        assertThat(result.warnings()).singleElement().asString().endsWith("(" + doubt + ")");
       }
     }
   }
