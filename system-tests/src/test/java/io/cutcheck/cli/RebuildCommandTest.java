@@ -4,8 +4,10 @@ import static io.cutcheck.cli.Ran.cutcheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.FreePorts;
 import io.cutcheck.cluster.common.MachineMemory;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.testkit.Eventually;
 import io.cutcheck.testkit.Machine;
 import io.cutcheck.testkit.TestS3;
@@ -258,6 +260,53 @@ class RebuildCommandTest {
 
       Eventually.holds("its return", () -> api.get("/v1/runs/large").status() == 200);
       assertThat(api.persist("/v1/runs/large/logs").is(200).bytes()).isEqualTo(large);
+    }
+  }
+
+  @Test
+  void forgottenRunsOfAnyNameComeBackAfterAnAcceptanceAndARestartButNoBrokenOne() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      Api api = cluster.api(0);
+      Machine node = cluster.node(0);
+      api.put("/v1/runs/early", tar(true)).is(201);
+      Path backup = folder.resolve("backup");
+      cutcheck("cluster", "backup", "--server", cluster.servers(), "--out", backup);
+      List<String> later = List.of("pack-3f2a1b9c0d4e", "later");
+      for (String run : later) {
+        api.put("/v1/runs/" + run, tar(false)).is(201);
+      }
+      node.kill();
+      for (String part : List.of("keeper", "rows", "archive")) {
+        Files.move(node.data().resolve(part), folder.resolve("lost-" + part));
+      }
+      // As if it had been stored, and not validated yet.
+      Path logs = Files.createDirectory(folder.resolve("broken"));
+      Files.writeString(logs.resolve("a.jsonl"), "{\"set\": {\"x\": true}}\n");
+      Files.createFile(logs.resolve("c.cut"));
+      Path tar = folder.resolve("broken.tar");
+      new ProcessBuilder("tar", "-cf", tar.toString(), "-C", logs.toString(), ".")
+          .start()
+          .waitFor();
+      Path runs = node.data().resolve("store/runs");
+      String name = DurableFiles.list(runs.resolve("later")).getFirst().getFileName().toString();
+      Path stored = Files.createDirectory(runs.resolve("broken"));
+      Files.copy(tar, stored.resolve(Sha256.of(tar).hash() + name.substring(64)));
+
+      // No run is validated, so the node's return stands still at its first.
+      Path busy = Files.createFile(folder.resolve("busy"));
+      node.start(Map.of("CUTCHECK_NO_JOBS_WHILE", busy.toString()));
+      awaitAdvice(api);
+      rebuild(cluster, "--backup", backup);
+      rebuild(cluster, "--accept", "");
+      node.kill();
+      node.start();
+      Eventually.holds("the return's end", () -> node.log().contains("are back from"));
+
+      for (String run : later) {
+        assertThat(api.persist("/v1/runs/" + run + "/logs").is(200).bytes()).isEqualTo(tar(false));
+      }
+      api.get("/v1/runs/broken").is(404);
+      assertThat(node.log()).contains("broken is not back, but kept");
     }
   }
 

@@ -49,6 +49,17 @@ public final class OlderRuns {
     return new Archive(entries, others, run.tar());
   }
 
+  /** Whether {@link #asAccepted} would leave out files that are logs by today's rules. */
+  public static boolean losesLogs(RunSource source, Limits limits) throws IOException, RejectedRun {
+    try (Archive run = source.open(limits)) {
+      return countLogs(asAccepted(run, limits)) < countLogs(run);
+    }
+  }
+
+  private static long countLogs(Archive run) {
+    return run.entries().stream().filter(entry -> LogName.isLog(entry.name())).count();
+  }
+
   private static boolean fitTogether(List<Entry> logs, Archive run, Limits limits)
       throws IOException, RejectedRun {
     String home = run.home();

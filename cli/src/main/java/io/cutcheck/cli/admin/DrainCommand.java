@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,6 +27,12 @@ import picocli.CommandLine.Spec;
             + " goes on if this command is stopped; run it without nodes to wait again.")
 final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofSeconds(2);
+  private static final Map<String, String> WAITS =
+      new TreeMap<>(
+          Map.of(
+              "away", " are down, and still needed",
+              "restoring", " have yet to bring back the runs that a rebuild has forgotten",
+              "unconfirmed", " have yet to confirm that no copy on their disks is needed"));
 
   @Spec private CommandSpec spec;
 
@@ -58,7 +65,7 @@ final class DrainCommand implements Callable<Integer> {
 
   private ExitCode await(ClusterClient cluster) throws IOException, InterruptedException {
     PrintWriter err = spec.commandLine().getErr();
-    for (int shown = -1; ; Thread.sleep(POLL)) {
+    for (String shown = ""; ; Thread.sleep(POLL)) {
       JsonNode status = cluster.get("/v1/cluster/drain");
       List<String> draining = status.path("nodes").propertyStream().map(Map.Entry::getKey).toList();
       if (draining.isEmpty() || !draining.containsAll(nodes)) {
@@ -72,13 +79,29 @@ final class DrainCommand implements Callable<Integer> {
       if (!status.path("keepers").isEmpty()) {
         throw new UsageError(
             "cutcheck: no run needs these nodes any more, but %s may not go, since ZooKeeper may still count on them. Hand each missing or draining server over with --replace-keeper on another node, and repeat this"
-                .formatted(status.path("keepers").valueStream().map(JsonNode::asText).toList()));
+                .formatted(listed(status, "keepers")));
       }
       int copies = status.path("nodes").valueStream().mapToInt(JsonNode::asInt).sum();
-      if (copies != shown) {
-        shown = copies;
-        err.println("cutcheck: " + copies + " copies are left to move");
+      if (copies == 0 && !status.path("oversized").isEmpty()) {
+        throw new UsageError(
+            "cutcheck: %s may not go, since they keep runs that a rebuild has forgotten and that no node can take back. Their logs name those. Start a node with higher limits, and repeat this. To give those runs up, stop these nodes and drain them again"
+                .formatted(listed(status, "oversized")));
+      }
+      var waits = new StringBuilder(copies + " copies are left to move");
+      WAITS.forEach(
+          (field, why) -> {
+            if (!status.path(field).isEmpty()) {
+              waits.append("; ").append(listed(status, field)).append(why);
+            }
+          });
+      if (!shown.contentEquals(waits)) {
+        shown = waits.toString();
+        err.println("cutcheck: " + shown);
       }
     }
+  }
+
+  private static List<String> listed(JsonNode status, String field) {
+    return status.path(field).valueStream().map(JsonNode::asText).toList();
   }
 }

@@ -219,6 +219,7 @@ public final class Node implements AutoCloseable {
   public void catchUp() throws InterruptedException {
     services.jobs().standBy();
     persist(this::join);
+    persist(forgotten::resume);
     store.start();
     migration.start(
         catalog, store::bytes, version -> services.jobs().suites().suite(version).orElseThrow());

@@ -40,11 +40,8 @@ public record DrainRoutes(Drains drains, CatalogService log, IntSupplier copies)
   /** They may hold the catalog's archive too. */
   private DrainStatus status() throws IOException {
     DrainStatus files = drains.status();
-    return new DrainStatus(
-        files.nodes(),
-        files.mayGo() && log.canSpare(files.nodes().keySet()),
-        files.away(),
-        files.keepers());
+    boolean holdsArchive = files.mayGo() && !log.canSpare(files.nodes().keySet());
+    return files.heldBy(files.keepers(), files.unconfirmed(), holdsArchive);
   }
 
   /** Without the parameter, for all nodes. */

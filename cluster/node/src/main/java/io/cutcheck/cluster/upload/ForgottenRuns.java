@@ -8,10 +8,13 @@ import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.FormerClusters;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.file.FileTable;
+import io.cutcheck.cluster.catalog.lookup.ClusterOverview;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.run.OversizedLogs;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.run.StoreReturns;
+import io.cutcheck.cluster.catalog.run.StoreReturns.Stage;
 import io.cutcheck.cluster.common.BackgroundTasks;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.peer.Peers;
@@ -75,7 +78,8 @@ public final class ForgottenRuns {
     SETTLED,
     /** Other logs have the name, or nothing tells whether its deletion came after these. */
     NAME_TAKEN,
-    TOO_LARGE
+    /** It is beyond the limits, or valid only if 3.1 stored it. */
+    KEPT
   }
 
   private final Catalog catalog;
@@ -85,8 +89,9 @@ public final class ForgottenRuns {
   private final BackgroundTasks tasks;
   private final Semaphore changed = new Semaphore(0);
   private volatile boolean awaited;
-  private volatile long wanted;
   private volatile long done;
+  private long wanted;
+  private Stage outcome;
 
   public ForgottenRuns(Catalog catalog, RunStore store, ForgottenFiles files, UploadIntake intake) {
     this.files = files;
@@ -94,6 +99,18 @@ public final class ForgottenRuns {
     this.store = store;
     this.intake = intake;
     tasks = intake.tasks();
+  }
+
+  /** Before the node serves. While the cluster is in doubt, its disk may have been put back. */
+  public void resume() throws IOException {
+    long rebuild = catalog.read(new RebuildDoubt.OpenSince());
+    if (rebuild > 0 && !store.isShared() && isRecorded()) {
+      catalog.execute(new StoreReturns.Note(files.holder(), rebuild, Stage.UNDER_WAY));
+    }
+  }
+
+  private boolean isRecorded() throws IOException {
+    return catalog.readRecent(new ClusterOverview()).formatLevel() >= StoreReturns.LEVEL;
   }
 
   /** Each node reads its own disk, and the coordinators a bucket. */
@@ -111,23 +128,27 @@ public final class ForgottenRuns {
           }
           limitsChanged.acquire();
         });
-    tasks.repeat(
-        "taking forgotten runs back",
-        PAUSE,
-        () -> {
-          changed.drainPermits();
-          wanted = Math.max(wanted, catalog.readRecent(new RebuildDoubt.OpenSince()));
-          if (wanted > done && (!store.isShared() || awaited || peers.isCoordinator())) {
-            takeAll(wanted);
-          } else if (wanted > done) {
-            // It may yet become a coordinator.
-            tasks
-                .clock()
-                .<Boolean>await(peers.slowPace(Duration.ofSeconds(5)), changed::tryAcquire);
-          } else {
-            changed.acquire();
-          }
-        });
+    tasks.repeat("taking forgotten runs back", PAUSE, () -> step(peers));
+  }
+
+  private void step(Peers peers) throws IOException, InterruptedException {
+    changed.drainPermits();
+    boolean isRecorded = isRecorded();
+    long owed = isRecorded ? catalog.readRecent(new StoreReturns.Owed(files.holder())) : wanted;
+    wanted = Math.max(owed, catalog.readRecent(new RebuildDoubt.OpenSince()));
+    if (wanted > done && (!store.isShared() || awaited || peers.isCoordinator())) {
+      if (isRecorded && !store.isShared()) {
+        catalog.execute(new StoreReturns.Note(files.holder(), wanted, Stage.UNDER_WAY));
+      }
+      takeAll(wanted, isRecorded);
+    } else if (wanted > done || !isRecorded) {
+      // It may yet become a coordinator, or the level may rise.
+      tasks.clock().<Boolean>await(peers.slowPace(Duration.ofSeconds(5)), changed::tryAcquire);
+    } else if (owed > 0) {
+      catalog.execute(new StoreReturns.Note(files.holder(), done, outcome));
+    } else {
+      changed.acquire();
+    }
   }
 
   /** Gives this node's share a while to be back. What is left goes on in the background. */
@@ -142,16 +163,21 @@ public final class ForgottenRuns {
     }
   }
 
-  private void takeAll(long rebuild) throws InterruptedException {
+  private void takeAll(long rebuild, boolean isRecorded) throws InterruptedException {
     try {
+      outcome = Stage.BACK;
       files.readAll(
           rebuild,
           (folder, stamp, content) -> {
             if (!take(folder, stamp, content)) {
               var file = new OversizedLogs.Entry(folder, content.blob().hash(), rebuild);
               catalog.execute(new OversizedLogs.Note(file, true));
+              outcome = Stage.SOME_KEPT;
             }
           });
+      if (isRecorded) {
+        catalog.execute(new StoreReturns.Note(files.holder(), rebuild, outcome));
+      }
       done = rebuild;
       LOG.info("the runs that the rebuild had forgotten are back from this node's store");
     } catch (IOException e) {
@@ -174,25 +200,29 @@ public final class ForgottenRuns {
     }
   }
 
-  /** False if a run is too large. */
+  /** False if a run must be kept. */
   private boolean take(String folder, long stamp, ReceivedUpload content)
       throws IOException, InterruptedException {
-    return isPack(folder, content) && catalog.readRecent(new HasFileIn(folder))
+    return !partsOf(folder, content).isEmpty() && catalog.readRecent(new HasFileIn(folder))
         || takeParts(folder, stamp, content);
   }
 
-  private static boolean isPack(String folder, ReceivedUpload content) {
-    return Pack.isFolder(folder) && content.bytes() <= Pack.MOST_BYTES;
+  /** None unless it is a pack. Only its index tells, since a run may be named like one. */
+  private static List<Pack.Part> partsOf(String folder, ReceivedUpload content) throws IOException {
+    return Pack.isFolder(folder) && content.bytes() <= Pack.MOST_BYTES
+        ? Pack.partsOf(content.content())
+        : List.of();
   }
 
   /** A report or a checkpoint is rejected, like any upload that is no run. */
   private boolean takeParts(String folder, long stamp, ReceivedUpload content)
       throws IOException, InterruptedException {
-    if (!isPack(folder, content)) {
+    List<Pack.Part> parts = partsOf(folder, content);
+    if (parts.isEmpty()) {
       return upload(folder, stamp, content);
     }
     boolean allFit = true;
-    for (Pack.Part part : Pack.partsOf(content.content())) {
+    for (Pack.Part part : parts) {
       try (var tar = new ReceivedUpload(part.bytes(), store.scratch())) {
         allFit &= upload(part.run(), stamp, tar);
       }
@@ -207,7 +237,7 @@ public final class ForgottenRuns {
     if (fate == Fate.NAME_TAKEN) {
       fate = uploadAs(RunTable.restoredName(tar.blob()), stamp, tar);
     }
-    return fate != Fate.TOO_LARGE;
+    return fate != Fate.KEPT;
   }
 
   private Fate uploadAs(String run, long stamp, ReceivedUpload tar)
@@ -230,14 +260,22 @@ public final class ForgottenRuns {
       }
       call = Call.at(slot.takenAt);
     }
+    UploadInspector.Age age = intake.ageOf(run, tar);
+    boolean isOlder = age == UploadInspector.Age.OLDER;
     var request =
-        new UploadRequest(call, run, null, null, Map.of(), tasks.random().nextLong(), false, true);
+        new UploadRequest(
+            call, run, null, null, Map.of(), tasks.random().nextLong(), false, isOlder);
     var upload = new ArrivedUpload(request, slot.run, tar, null, tasks.clock().nanoTime());
     PackReceipt packed = intake.pack(List.of(upload)).getFirst();
     UploadReceipt receipt = intake.finish(upload, packed, () -> false);
     if (receipt.isTooLarge()) {
       LOG.warn("{} is not back. Its logs are kept until a node is started with higher limits", run);
-      return Fate.TOO_LARGE;
+      return Fate.KEPT;
+    }
+    if (receipt.kind() == UploadReceipt.Kind.REJECTED && age == UploadInspector.Age.UNCLEAR) {
+      LOG.warn(
+          "{} is not back, but kept: its .cut files are broken logs, unless 3.1 stored it", run);
+      return Fate.KEPT;
     }
     return receipt.kind() == UploadReceipt.Kind.CONFLICT ? Fate.NAME_TAKEN : Fate.SETTLED;
   }

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.upload;
 
 import io.cutcheck.trace.Limits;
+import io.cutcheck.trace.OlderRuns;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
@@ -31,13 +32,39 @@ public record UploadInspector(LargerNodes nodes) {
     try {
       return nodes.read(limits -> outline(request.reading(logs), limits));
     } catch (RejectedRun e) {
-      boolean isTooLarge =
-          e.problems().stream().anyMatch(it -> it.code() == Problem.Code.TOO_LARGE);
-      if (!request.early() || isTooLarge || isForgiven(logs)) {
+      if (!request.early() || isTooLarge(e) || isForgiven(logs)) {
         throw e;
       }
       return Outline.FAULTY;
     }
+  }
+
+  /** What a stored tar's list of files tells of the version that has stored it. */
+  enum Age {
+    /** It is read by today's rules. */
+    ANY,
+    /** It is refused today before it is stored, so an older version has accepted it. */
+    OLDER,
+    /**
+     * It is read by today's rules too, but 3.1 would have taken its column logs for other files.
+     */
+    UNCLEAR
+  }
+
+  Age ageOf(RunSource stored) throws IOException, InterruptedException {
+    try {
+      return nodes.read(
+          limits -> {
+            outline(stored, limits);
+            return OlderRuns.losesLogs(stored, limits) ? Age.UNCLEAR : Age.ANY;
+          });
+    } catch (RejectedRun e) {
+      return isTooLarge(e) ? Age.ANY : Age.OLDER;
+    }
+  }
+
+  private static boolean isTooLarge(RejectedRun why) {
+    return why.problems().stream().anyMatch(it -> it.code() == Problem.Code.TOO_LARGE);
   }
 
   private boolean isForgiven(RunSource logs) throws IOException, InterruptedException {

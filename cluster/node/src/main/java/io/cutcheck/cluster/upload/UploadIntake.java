@@ -12,6 +12,7 @@ import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.RunStore;
 import io.cutcheck.cluster.store.scratch.ReceivedUpload;
 import io.cutcheck.trace.RejectedRun;
+import io.cutcheck.trace.RunSource;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter.MeterProvider;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -121,6 +122,12 @@ public final class UploadIntake {
     } catch (RejectedRun _) {
       return Optional.empty();
     }
+  }
+
+  UploadInspector.Age ageOf(String run, ReceivedUpload stored)
+      throws IOException, InterruptedException {
+    return stored.<UploadInspector.Age, InterruptedException, IOException>read(
+        file -> alone.inspector().ageOf(RunSource.of(run, file)));
   }
 
   /** Takes it, if it is small, with whatever else arrives just now. */

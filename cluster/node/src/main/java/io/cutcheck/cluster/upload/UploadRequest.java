@@ -14,8 +14,7 @@ import java.util.Map;
  * @param tags those of the request, which win over the manifest's
  * @param nonce random, and the same in every attempt at it
  * @param early whether it is to be answered before its run is validated
- * @param wasAccepted whether the logs come from the store, and are read as those of a stored run
- *     are
+ * @param wasAccepted whether an older version has stored the logs, which are then read as it did
  */
 public record UploadRequest(
     Call call,

@@ -4,17 +4,24 @@ import static io.cutcheck.cluster.store.SimulatedStores.FORTNIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.MemoryCatalog;
+import io.cutcheck.cluster.catalog.Transaction;
+import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.node.CancelDrain;
 import io.cutcheck.cluster.catalog.node.DrainList;
 import io.cutcheck.cluster.catalog.node.Join;
 import io.cutcheck.cluster.catalog.node.Leave;
 import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.catalog.node.StartDrain;
+import io.cutcheck.cluster.catalog.run.OversizedLogs;
+import io.cutcheck.cluster.catalog.run.StoreReturns;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.cleanup.UnreferencedFiles;
 import io.cutcheck.cluster.store.repair.DrainStatus;
 import io.cutcheck.cluster.store.repair.Drains;
 import java.net.URI;
@@ -221,6 +228,46 @@ class DrainTest {
           stores.drain("k");
           stores.upload("run").assertReadable();
         });
+  }
+
+  @Test
+  void aNodeMayNotGoUntilItsForgottenRunsAreBackWhateverIsAccepted() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        4,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          MemoryCatalog catalog = stores.catalog();
+          stores.upload("run");
+          catalog.execute(new Force());
+          long rebuild = catalog.read(new RebuildDoubt.OpenSince());
+          catalog.execute(new Doubt.Accept(Call.at(catalog.position()), ""));
+          stores.drain("n3");
+          stores.sleep(60);
+          SimulatedNode asked = cluster.node("n0");
+          assertThat(mayGo(asked)).isFalse();
+          assertThat(status(asked, 0).restoring()).containsExactly("n3");
+          assertThat(catalog.read(new UnreferencedFiles.Read("n3", List.of())).retention())
+              .isNull();
+
+          var large = new OversizedLogs.Entry("large", "hash", rebuild);
+          catalog.execute(new OversizedLogs.Note(large, true));
+          catalog.execute(new StoreReturns.Note("n3", rebuild, StoreReturns.Stage.SOME_KEPT));
+          assertThat(mayGo(asked)).isFalse();
+          assertThat(status(asked, 0).oversized()).containsExactly("n3");
+
+          catalog.execute(new OversizedLogs.Note(large, false));
+          assertThat(mayGo(asked)).isTrue();
+        });
+  }
+
+  record Force() implements Command<Void> {
+    @Override
+    public Void apply(Transaction tx) {
+      Doubt.raise(tx);
+      return null;
+    }
   }
 
   private static boolean mayGo(SimulatedNode asked) throws Exception {

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.file.FileRow;
+import io.cutcheck.cluster.catalog.file.MoveCopy;
 import io.cutcheck.cluster.catalog.node.CancelDrain;
 import io.cutcheck.cluster.catalog.node.Leave;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
+import io.cutcheck.cluster.store.repair.DrainStatus;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -382,6 +387,101 @@ class SpreadTest {
             assertThat(isAcknowledged(cluster, stores, "run")).isTrue();
           }
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDrainWaitsWhileOnlyThePlaceOfTheOtherCopiesHasRoom(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List<RunClient> runs = uploadToAAndB0(cluster, stores, place);
+          stores.drain("b0");
+          stores.sleep(60);
+          assertThat(stores.catalog().read(new DrainStatus.Read()).mayGo()).isFalse();
+          for (RunClient run : runs) {
+            assertThat(holders(cluster, stores, run, 1)).contains("b0");
+          }
+
+          start(stores, place, "b1", FLAGS);
+          stores.sleep(90);
+          assertThat(stores.catalog().read(new DrainStatus.Read()).mayGo()).isTrue();
+          for (RunClient run : runs) {
+            assertThat(holders(cluster, stores, run, 1)).contains("b1");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPlaceThatCannotCallTheOthersTakesNoCopyFromThem(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          List<RunClient> runs = uploadToAAndB0(cluster, stores, place);
+          List.of("a0", "a1", "a2").forEach(id -> cluster.network().cut(id, "b0"));
+          for (RunClient run : runs) {
+            run.tryUpload(cluster.node("a0"));
+            assertThat(run.logsFile().replicas()).contains("b0");
+          }
+        });
+  }
+
+  @Test
+  void aCopyIsNotSpareWhileTheReplicasLieInOnePlace() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          RunClient run = uploadToAAndB0(cluster, stores, Place.ZONE).getFirst();
+          FileRow row = run.logsFile();
+          String third = row.replicas().contains("a1") ? "a2" : "a1";
+          Path copy = stores.folderOf(third).resolve(row.name());
+          Files.createDirectories(copy.getParent());
+          Files.copy(stores.folderOf("b0").resolve(row.name()), copy);
+          // As a node of 4.0 may.
+          stores.catalog().execute(new MoveCopy(row, third, stores.catalog().position(), "b0"));
+          for (int second = 0; second < 60; second++) {
+            stores.sleep(1);
+            assertThat(stores.hasSound("b0", row)).isTrue();
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReportWaitsWhileTheOnlyReplicaElsewhereIsDown(Place place) {
+    play(
+        place,
+        (cluster, stores) -> {
+          RunClient run = uploadToAAndB0(cluster, stores, place).getFirst();
+          cluster.node("b0").leave();
+          stores.sleep(2);
+          List.of("b1", "c0", "c1").forEach(id -> cluster.network().cut("a0", id));
+          SimulatedNode node = cluster.node("a0");
+          assertThatThrownBy(() -> node.call(() -> run.publishOn(node, "a question")))
+              .isInstanceOf(Unavailable.class);
+        });
+  }
+
+  /** The other nodes outside A have no room. */
+  private static List<RunClient> uploadToAAndB0(
+      SimulatedCluster cluster, SimulatedStores stores, Place place) throws Exception {
+    var full = new StoreSettings(3, FLAGS.retention(), FLAGS.repairAfter(), Long.MAX_VALUE);
+    for (String id : List.of("b1", "c0", "c1")) {
+      start(stores, place, id, full);
+    }
+    stores.awaitReady();
+    stores.sleep(10);
+    var runs = new ArrayList<RunClient>();
+    for (int i = 0; i < 3; i++) {
+      runs.add(new RunClient(cluster, stores, "run" + i));
+      assertThat(runs.getLast().tryUpload(cluster.node("a0"))).isTrue();
+    }
+    stores.sleep(30);
+    for (RunClient run : runs) {
+      assertThat(run.logsFile().replicas()).hasSize(3).contains("a0", "b0");
+    }
+    return runs;
   }
 
   private static boolean isAcknowledged(

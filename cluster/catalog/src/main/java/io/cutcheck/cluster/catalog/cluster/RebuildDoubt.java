@@ -40,6 +40,11 @@ public final class RebuildDoubt {
     return new OpenSince().read(rows) > 0;
   }
 
+  /** The position of the last forced rebuild, accepted or not, or zero. */
+  public static long raisedAt(Rows rows) {
+    return EXTENT.get(rows).map(Extent::raisedAt).orElse(0L);
+  }
+
   /** For a watch. */
   public static Key key() {
     return EXTENT.key();

@@ -27,8 +27,8 @@ public final class RunRemoval {
   public static void delete(Transaction tx, RunRow run) {
     deleteFrom(tx, run.batches(), run.name());
     String twin = RunTable.restoredName(run.facts().tar());
-    if (RebuildDoubt.isOpen(tx) && !RunTable.RUNS.has(tx, twin)) {
-      // Each start of a node looks through its store again.
+    if (RebuildDoubt.raisedAt(tx) > 0 && !RunTable.RUNS.has(tx, twin)) {
+      // A node may yet look through its store.
       Tombstones.note(tx, RunTable.RUNS.key(twin));
     }
     remove(tx, run);

@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 public record Layout(List<Sample> samples) {
   public static final Layout NONE = new Layout(List.of());
   private static final Table<Layout> TABLE = new Table<>("layout", Layout.class);
-  private static final int MOST_NAMED = 50;
 
   /** The place of a declared node. */
   public record Sample(String node, URI url, String zone, String machine, String address)
@@ -47,7 +46,6 @@ public record Layout(List<Sample> samples) {
           declared.stream()
               .filter(node -> !node.up() && layout.isWidenedBy(node, up))
               .map(NodeRow::id)
-              .limit(MOST_NAMED)
               .toList();
       String rule =
           "a change needs copies on two machines, and in two zones if the cluster has two";

@@ -8,8 +8,9 @@ import io.cutcheck.cluster.catalog.Transaction;
 import java.util.List;
 
 /**
- * Files that a forced rebuild forgot, and whose runs are beyond every node's present limits. They
- * were once acknowledged, so they stay set aside until a node can take them back.
+ * Files that a forced rebuild forgot, and whose runs are beyond every node's present limits, or
+ * valid only if 3.1 stored them. They may have been acknowledged, so they stay set aside until a
+ * node can take them back.
  */
 public final class OversizedLogs {
   /** By the file's folder and hash: the position of the rebuild. */
@@ -40,6 +41,10 @@ public final class OversizedLogs {
   }
 
   private OversizedLogs() {}
+
+  static boolean areAny(Rows rows) {
+    return FILES.hasAny(rows);
+  }
 
   static boolean areIn(Rows rows, String folder) {
     return FILES.hasAny(rows, folder);

@@ -49,12 +49,15 @@ public final class OrphanSweep {
     }
     List<Orphan.Part> parts =
         indexes.computeIfAbsent(
-            file, _ -> source.soundCopy(file).map(OrphanSweep::indexOf).orElse(null));
+            file, _ -> source.soundCopy(file).map(bytes -> indexOf(file, bytes)).orElse(null));
     return parts == null ? List.of() : parts;
   }
 
-  private static List<Orphan.Part> indexOf(byte[] pack) {
+  private static List<Orphan.Part> indexOf(FileName file, byte[] pack) {
     List<Pack.Part> parts = Pack.partsOf(pack);
+    if (parts.isEmpty()) {
+      return List.of(new Orphan.Part(file.run(), null)); // A run may be named like a pack.
+    }
     return parts.stream().anyMatch(part -> part.run() == null)
         ? List.of()
         : parts.stream().map(part -> new Orphan.Part(part.run(), Sha256.of(part.bytes()))).toList();

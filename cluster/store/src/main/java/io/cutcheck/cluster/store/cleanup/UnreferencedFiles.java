@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.run.LostLogs;
+import io.cutcheck.cluster.catalog.run.StoreReturns;
 import io.cutcheck.cluster.store.FileName;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.List;
  * by writers that died, but the catalog may also have been forced back to before they were named.
  *
  * @param clock the cluster's
- * @param retention null if nothing expires
+ * @param retention null if nothing expires, or the holder has yet to return forgotten runs
  * @param spare the rows of the files that the catalog has, but on other nodes
  * @param missed those of the strays that are the logs of lost runs, with no replicas
  */
@@ -52,7 +53,9 @@ public record UnreferencedFiles(
           Terms.read(rows).storeId(),
           ClusterState.fence(rows),
           ClusterState.clock(rows),
-          ClusterState.retention(rows).orElse(null),
+          new StoreReturns.Owed(holder).read(rows) > 0
+              ? null
+              : ClusterState.retention(rows).orElse(null),
           strays,
           spare,
           missed);

@@ -55,6 +55,11 @@ public final class ForgottenFiles {
     this.clock = clock;
   }
 
+  /** The node, or the bucket. */
+  public String holder() {
+    return holder;
+  }
+
   /** Fails at the end if any file has, so that one does not keep the others. */
   public void readAll(long before, Taker taker) throws IOException, InterruptedException {
     read(before, (_, _) -> true, taker);

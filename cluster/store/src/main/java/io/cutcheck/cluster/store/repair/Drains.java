@@ -117,11 +117,12 @@ public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
     boolean onDisks =
         Terms.DISKS.equals(catalog.readRecent(new StoreView.Read(0, null)).terms().location());
     List<String> draining = List.copyOf(files.nodes().keySet());
-    List<String> keepers = keepersAmong(draining);
-    boolean needed =
-        !keepers.isEmpty()
-            || onDisks && peers.live(draining).stream().anyMatch(this::mayHaveSpareCopies);
-    return new DrainStatus(files.nodes(), !needed, files.away(), keepers);
+    List<String> unconfirmed =
+        peers.live(draining).stream()
+            .filter(node -> onDisks && mayHaveSpareCopies(node))
+            .map(Member::id)
+            .toList();
+    return files.heldBy(keepersAmong(draining), unconfirmed, false);
   }
 
   /** A keeper that is down has been replaced once members run all the servers. */

@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings a file back to its full number of copies, as far apart as the cluster allows. Any node may
  * do it at any time: a replica is replaced only by one that has confirmed the file, and only if the
- * file's row has not changed. Nothing but another repair changes that row, so none starves.
+ * file's row has not changed. Nothing but another repair changes that row, so none starves. No
+ * replica goes unless the copies that are seen to stay span the cluster's machines and zones.
  *
  * <p>{@link RepairGroups} go as one file, which a node has only if it has them all.
  */
@@ -162,11 +163,12 @@ public record ReplicaRepair(
       if (staying.size() < wanted) {
         return recruit(staying, doubtful);
       }
-      if (!doubtful.isEmpty()) {
+      if (!doubtful.isEmpty() && mayDisplace(doubtful.getLast(), staying)) {
         record(null, 0, doubtful.getLast());
         return State.CHANGED;
       }
-      return spreadOut();
+      State spread = spreadOut(staying);
+      return spread == State.WHOLE && !doubtful.isEmpty() ? State.LACKING : spread;
     }
 
     private State recruit(List<Member> staying, List<String> doubtful)
@@ -195,14 +197,37 @@ public record ReplicaRepair(
         return probe.spared().isEmpty() ? State.AWAITING_RESTART : State.LACKING;
       }
       for (Member candidate : candidates) {
+        List<Member> after = Stream.concat(staying.stream(), Stream.of(candidate)).toList();
+        String displaced =
+            replaceable.reversed().stream()
+                .filter(node -> full && mayDisplace(node, after))
+                .findFirst()
+                .orElse(null);
+        // A file in danger gets a further copy wherever that may be.
+        if (full && displaced == null && probe.sound().size() >= terms.majority()) {
+          continue;
+        }
         if (mustDefer()) {
           return State.DEFERRED;
         }
-        if (move(candidate, full ? replaceable.getLast() : null)) {
+        if (move(candidate, displaced)) {
           return State.CHANGED;
         }
       }
       return State.LACKING;
+    }
+
+    /** A replica that is silent or draining may have the only copy on another machine or zone. */
+    private boolean mayDisplace(String replica, List<Member> staying) {
+      List<Member> left =
+          Stream.concat(staying.stream(), probe.sound().stream())
+              .filter(node -> !node.id().equals(replica))
+              .distinct()
+              .toList();
+      return terms.majority() == 1
+          || view.layout().isSpannedBy(left)
+          || probe.denying().contains(replica)
+          || isGivenUp(replica);
     }
 
     /** A node that is merely restarting keeps its place, unless the file is in danger. */
@@ -215,10 +240,10 @@ public record ReplicaRepair(
           || safe && !view.drains(node) && peers.leftWithin(node, grace);
     }
 
-    private State spreadOut() throws IOException, InterruptedException {
+    private State spreadOut(List<Member> staying) throws IOException, InterruptedException {
       List<Member> copies =
           row.replicas().stream()
-              .flatMap(id -> probe.sound().stream().filter(node -> node.id().equals(id)))
+              .flatMap(id -> staying.stream().filter(node -> node.id().equals(id)))
               .toList();
       List<Member> farther =
           newcomers(ReplicaPlacement.fartherApart(peers, file.run(), copies, wanted));

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.common.ProtocolLog;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.store.FileName;
+import io.cutcheck.cluster.store.StoreView;
 import io.cutcheck.cluster.store.cleanup.Remover;
 import io.cutcheck.cluster.store.replication.HoldDispatcher;
 import io.cutcheck.cluster.store.replication.HoldRequest;
@@ -15,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's copy of a file whose row names other nodes, until they all confirm theirs. They
- * may have lost it, or this may be the disk of one of them under a new name. Meanwhile the copy is
- * offered to repair.
+ * Keeps this node's copy of a file whose row names other nodes, until they all confirm theirs, on
+ * two machines and in two zones. They may have lost it, or this may be the disk of one of them
+ * under a new name. Meanwhile the copy is offered to repair.
  */
 public record SpareCopies(HoldDispatcher holders, RepairQueue repairs)
     implements Remover.SecondLook {
@@ -35,11 +36,17 @@ public record SpareCopies(HoldDispatcher holders, RepairQueue repairs)
   }
 
   /** Whether every replica reads its copy through now. None does so unless all seem to have one. */
-  boolean isConfirmed(FileRow row) throws InterruptedException {
+  boolean isConfirmed(FileRow row) throws IOException, InterruptedException {
     List<Member> replicas = holders.peers().live(row.replicas());
     return replicas.size() == row.replicas().size()
+        && lieApart(replicas)
         && allHave(replicas, HoldRequest.look(row))
         && allHave(replicas, HoldRequest.of(List.of(row), 0, List.of(), HoldRequest.Mode.REPAIR));
+  }
+
+  private boolean lieApart(List<Member> replicas) throws IOException {
+    StoreView view = holders.views().recent(null);
+    return view.terms().mostCopies() <= 1 || view.layout().isSpannedBy(replicas);
   }
 
   private boolean allHave(List<Member> replicas, HoldRequest request) throws InterruptedException {

@@ -204,7 +204,7 @@ public final class ReplicaWriter {
             replicator.gather(
                 request, nodes, view.layout()::isSpannedBy, kept, isCrowded, unneeded);
       } catch (Unavailable e) {
-        if (isTrace || first.isEmpty() || view.layout().isSpannedBy(first)) {
+        if (isTrace || first.isEmpty() || !liesInOnePlace(view)) {
           throw e;
         }
         // No other machine takes the run now. Its reports are no less safe there than its logs.
@@ -227,6 +227,12 @@ public final class ReplicaWriter {
       }
       files.forEach((each, file) -> fence.discard(each, file.blob(), List.copyOf(unneeded)));
     }
+  }
+
+  /** Of the view's file. A replica that is down may be anywhere. */
+  private boolean liesInOnePlace(StoreView view) {
+    List<Member> live = peers.live(view.file().replicas());
+    return live.size() == view.file().replicas().size() && !view.layout().isSpannedBy(live);
   }
 
   private static List<HoldRequest.Enclosed> enclosed(Map<FileName, HashedFile> files)
