@@ -135,7 +135,7 @@ public final class BatchService {
     return new Listed(
         row.name(),
         row.created(),
-        row.counts().listed(),
+        row.counts().listed() - head.hidden(),
         row.counts().expired(),
         row.counts().rejected(),
         row.declared().line(),

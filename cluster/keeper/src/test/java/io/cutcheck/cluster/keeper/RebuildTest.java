@@ -413,6 +413,36 @@ class RebuildTest {
         });
   }
 
+  @Test
+  void theFirstClusterComesBackThoughItsNodeHasTakenTheSecondOnesHead() {
+    play(
+        3,
+        Home.DISKS,
+        log -> {
+          log.execute("n0", new ReviseTerms(Terms.NONE.withStore("first", Terms.DISKS)));
+          log.cluster.clock().sleep(Duration.ofSeconds(6));
+          log.kill("n2");
+          blank(log, List.of("n0", "n1"));
+          log.start("n0");
+          log.start("n1");
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          log.init("n0");
+          log.execute("n0", new ReviseTerms(Terms.NONE.withStore("second", Terms.DISKS)));
+          log.storeIds.put("n2", List.of("first"));
+          log.start("n2");
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+
+          Arbiter.Versioned second = log.arbiter.head();
+          log.kill("n2");
+          blank(log, List.of("n0", "n1"));
+          log.arbiter.rollBack(second);
+          log.startAll();
+          log.cluster.clock().sleep(Duration.ofMinutes(1));
+          log.rebuild("n0", true, NO_BACKUP);
+          assertThat(names(log, "n1")).containsExactly("a", "b");
+        });
+  }
+
   /** Of a catalog whose store has this id. */
   private static Optional<Path> backupWithStore(SimulatedLog log, String storeId) throws Exception {
     log.execute("n0", new ReviseTerms(Terms.NONE.withStore(storeId, Terms.DISKS)));

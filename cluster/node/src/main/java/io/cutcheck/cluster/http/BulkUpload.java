@@ -174,7 +174,7 @@ final class BulkUpload {
   }
 
   private Call sent(String run) {
-    return sent.from(origins.get(run));
+    return sent.sentAs(run).from(origins.get(run));
   }
 
   private synchronized boolean clientHasGone() {

@@ -20,6 +20,7 @@ import io.cutcheck.cluster.upload.UploadRequest;
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +118,8 @@ record UploadCall(
     if (digest != null
         && qualify
         && lookup.catalog().read(new SameRun(batch, sent.origin(), digest)).orElse(null)
-            instanceof RunRow same) {
+            instanceof RunRow same
+        && sent.mayChange(same.name())) {
       return arrived(
           sent.from(sent.origin().alsoNamed(usual.name())), same.name(), same, tar, digest);
     }
@@ -175,8 +177,13 @@ record UploadCall(
     if (receipt.suite() != null) {
       answer.put("report", "/v1/runs/" + run + "/checks/" + target.nameOf(receipt.suite()));
     }
-    if (!receipt.warnings().isEmpty()) {
-      answer.putPOJO("warnings", receipt.warnings());
+    var warnings = new ArrayList<>(receipt.warnings());
+    if (upload.request().call().undated()
+        && !receipt.run().tags().values().entrySet().containsAll(tags.entrySet())) {
+      warnings.add("the run keeps the tags that it had; to replace one, send Cutcheck-Sent-At");
+    }
+    if (!warnings.isEmpty()) {
+      answer.putPOJO("warnings", warnings);
     }
     return new Stored(status, run, receipt.run().facts().tar().hash(), answer);
   }

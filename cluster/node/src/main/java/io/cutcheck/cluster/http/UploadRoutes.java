@@ -239,7 +239,7 @@ public final class UploadRoutes {
   }
 
   private static Call asSent(HttpCall call, String run) throws IOException {
-    return call.asSent().from(UploadCall.origins(call, List.of(run)).get(run));
+    return call.asSent().sentAs(run).from(UploadCall.origins(call, List.of(run)).get(run));
   }
 
   private RejectedRun tooLarge(long leastBytes) throws IOException {

@@ -47,7 +47,9 @@ public record ForeignNames(Prefixes own) {
   private static final Pattern NAMELESS = Pattern.compile("logs\\+.*|forced\\+rebuild");
 
   private static final Pattern IN_A_REJECTION =
-      Pattern.compile("(?<=^the name )[\\w.:@-]+(?= has other logs)");
+      Pattern.compile(
+          "(?<=^the name |^the batch has this run as |too; delete the run )[\\w.:@-]+(?= has other"
+              + " logs| too;|$)");
 
   /** An answer that is about to be written as JSON. */
   public Object hiddenIn(Object answer) {

@@ -116,9 +116,12 @@ public final class ReportReader {
   private Optional<Snapshot> read(CheckByName.Found first, Duration wait)
       throws IOException, InterruptedException {
     Optional<CheckRow> ended = awaitEnd(first.check(), wait);
-    // Only the run's row tells whether a failure is due to a loss of its logs.
+    // Only the run's row tells of its validation, or whether a failure is due to a loss of its
+    // logs.
     Optional<CheckByName.Found> found =
-        ended.filter(check -> check.results().any(Results.FAILED)).isPresent()
+        ended
+                .filter(check -> !first.run().isValidated() || check.results().any(Results.FAILED))
+                .isPresent()
             ? find(first.check().id())
             : ended.map(check -> new CheckByName.Found(first.run(), check));
     for (int attempt = 1; found.isPresent(); attempt++) {

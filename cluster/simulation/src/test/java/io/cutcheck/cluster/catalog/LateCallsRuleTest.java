@@ -3,13 +3,16 @@ package io.cutcheck.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Tombstones;
+import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.file.FileTable;
 import io.cutcheck.cluster.catalog.job.Publish;
 import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.catalog.lifecycle.Pin;
 import io.cutcheck.cluster.catalog.lifecycle.Reject;
+import io.cutcheck.cluster.catalog.lifecycle.StopBatch;
 import io.cutcheck.cluster.catalog.lifecycle.Upload;
 import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.order.OrderRow;
@@ -20,6 +23,7 @@ import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
+import io.cutcheck.cluster.common.UploadOrigin;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -237,5 +241,86 @@ class LateCallsRuleTest {
 
     assertLate(check);
     assertLate(query);
+  }
+
+  private static Upload sentAs(Upload upload, Call call, String name) {
+    return Client.unread(upload, call.sentAs(name));
+  }
+
+  @Test
+  void anUploadDoesNotBringADeletedRunBackUnderAnyOtherName() {
+    var origin = UploadOrigin.hashed("here", "folder", "path");
+    for (List<String> names :
+        List.of(
+            List.of("r", "r", "r@b"),
+            List.of("q", "q@b", "q"),
+            List.of("p", "p@b", "p@b@b"),
+            List.of("link", "target", "link"))) {
+      Call sent = client.now().from("link".equals(names.get(0)) ? origin : null);
+      client.run(sentAs(client.upload(names.get(1), "b"), sent, names.get(0)));
+      client.run(new DeleteRun(client.now(), names.get(1)));
+
+      assertThat(client.send(sentAs(client.upload(names.get(2), "b"), sent, names.get(0))))
+          .as(names.toString())
+          .isEqualTo(UploadOutcome.Kind.REFUSED);
+    }
+  }
+
+  @Test
+  void anUploadChangesNoRunOutsideItsTokensPrefixes() {
+    client.run(client.upload("ops-secret", "pay-night"));
+    Upload repeat = client.upload("ops-secret", "logs", "pay-night", null, Map.of("k", "v"));
+
+    assertThat(client.send(sentAs(repeat, client.as("pay-"), "pay-latest")))
+        .isEqualTo(UploadOutcome.Kind.REFUSED);
+    assertThat(client.stored("ops-secret").orElseThrow().tags().values()).isEmpty();
+  }
+
+  @Test
+  void aConflictDoesNotFailABatchThatWasMendedSince() {
+    Call sent = client.now().sentAs("r");
+    client.run(client.reject("r", "b"));
+    client.run(client.upload("r", "b"));
+    var problem = Rejections.problem("name_taken", "taken");
+    String hash = Client.blob("broken").hash();
+
+    assertLate(new Reject(sent, "b", null, hash, problem, ""));
+    client.run(new Reject(client.now().sentAs("r"), "b", null, hash, problem, ""));
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).isOne();
+  }
+
+  @Test
+  void aStopDoesNotEndALaterBatchButGoesAheadOfLaterUploads() {
+    var early = new StopBatch(client.now(), "b");
+    client.run(client.upload("r", "b"));
+    var stop = new StopBatch(client.now(), "b");
+    client.run(client.upload("q", "b"));
+
+    assertLate(early);
+    assertThat(client.run(stop)).isTrue();
+  }
+
+  @Test
+  void anUploadWithoutAPositionOnlyFillsInMissingTags() {
+    client.run(client.upload("r", "logs", null, null, Map.of("state", "triaged")));
+    Upload late = client.upload("r", "logs", null, null, Map.of("state", "new", "k", "v"));
+    client.run(Client.unread(late, client.now().asUndated()));
+
+    assertThat(client.stored("r").orElseThrow().tags().values())
+        .isEqualTo(Map.of("state", "triaged", "k", "v"));
+  }
+
+  @Test
+  void callsWithoutAPositionOverruleNoUploadThatIsUnderWay() {
+    client.run(client.upload("r", "logs", null, null, Map.of()));
+    Upload repeat = client.upload("r", "b");
+    Upload first = client.upload("q", "b");
+    client.run(new CancelCheck(client.now().asUndated(), "r", "s"));
+    client.run(new DeleteRun(client.now().asUndated(), "q"));
+    client.run(client.order(client.now().asUndated(), OrderRow.Kind.DELETE, "b"));
+
+    assertThat(client.send(repeat)).isEqualTo(UploadOutcome.Kind.SAME);
+    assertThat(client.send(first)).isEqualTo(UploadOutcome.Kind.CREATED);
+    assertThat(client.checks()).extracting(CheckRow::statuses).containsExactly("rr", "rr");
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.run.RunUpload;
 import io.cutcheck.cluster.catalog.run.TagIndex;
 import io.cutcheck.cluster.catalog.run.Tags;
@@ -131,7 +132,8 @@ public final class MemberTable {
     OtherNames.in(tx, MEMBERS, batch, upload.run())
         .forEach(name -> MEMBERS.get(tx, batch.id(), name).ifPresent(twins::add));
     sameRun(tx, batch.id(), upload.call().origin(), upload.digest()).ifPresent(twins::add);
-    twins.forEach(it -> upload.call().set(tx, it.setAt(), true, "the run " + it.run()));
+    twins.forEach(
+        it -> upload.call().set(tx, it.setAt(), true, "the run " + upload.call().shown(it.run())));
     return twins;
   }
 
@@ -151,11 +153,29 @@ public final class MemberTable {
    * the digests will tell. The origin may be null.
    */
   public static void requireNoneUnreadFrom(Rows rows, long batchId, UploadOrigin origin) {
-    if (sameRun(rows, batchId, origin, MemberRow.Sent.UNREAD).orElse(null)
-        instanceof MemberRow other) {
+    if (sameRun(rows, batchId, origin, MemberRow.Sent.UNREAD).isPresent()) {
       throw Refusal.busy(
-          "this may be the run " + other.run() + ", which is not validated yet; send it again");
+          "this may be a run of the batch which is not validated yet; send it again");
     }
+  }
+
+  /**
+   * Whether a client may be shown it. Not so while its run is {@linkplain RunRow#isPending
+   * pending}.
+   */
+  public static boolean isShown(Rows rows, MemberRow member) {
+    return member.expired() || !RunTable.PENDING.has(rows, member.run());
+  }
+
+  /** How many of the batch's members are not {@linkplain #isShown shown}. */
+  public static int hidden(Rows rows, long batchId) {
+    return UnvalidatedMembers.hasAny(rows, batchId)
+        ? (int)
+            RunTable.PENDING
+                .scan(rows)
+                .filter(run -> UnvalidatedMembers.has(rows, batchId, run.text(0)))
+                .count()
+        : 0;
   }
 
   /** Whether any member has come from that place. The origin may be null. */

@@ -42,8 +42,10 @@ public final class UnvalidatedMembers {
     BatchRow batch = BatchTable.require(tx, upload.batch());
     List<UploadArrival> earlier = of(tx, batch, upload.run());
     if (earlier.isEmpty()) {
-      long mended = Tombstones.at(tx, Rejections.REJECTIONS.key(batch.id(), upload.run()));
-      upload.call().set(tx, mended, true, "the upload " + upload.run());
+      Stream.concat(Stream.of(upload.run()), Stream.ofNullable(upload.call().name()))
+          .distinct()
+          .map(name -> Tombstones.at(tx, Rejections.REJECTIONS.key(batch.id(), name)))
+          .forEach(mended -> upload.call().set(tx, mended, true, "the upload " + upload.run()));
     }
     Rejections.requireNoneLater(tx, batch, upload);
     UploadOrigin origin = upload.call().origin();

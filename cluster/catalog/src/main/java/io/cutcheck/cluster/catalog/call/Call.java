@@ -16,6 +16,8 @@ import java.time.Instant;
  * @param prefixes those of its token
  * @param undated whether its client has stated no position
  * @param origin that of the run which it uploads, or null if that is not known
+ * @param name that under which the client has sent that run, which may be stored under another; or
+ *     null
  */
 public record Call(
     long sentAt,
@@ -23,27 +25,37 @@ public record Call(
     long epochSeconds,
     Prefixes prefixes,
     boolean undated,
-    UploadOrigin origin) {
+    UploadOrigin origin,
+    String name) {
   public static Call at(long sentAt) {
-    return new Call(sentAt, "", 0, Prefixes.ANY, false, null);
+    return new Call(sentAt, "", 0, Prefixes.ANY, false, null, null);
   }
 
   public Call asUndated() {
-    return new Call(sentAt, actor, epochSeconds, prefixes, true, origin);
+    return new Call(sentAt, actor, epochSeconds, prefixes, true, origin, name);
   }
 
   public Call from(UploadOrigin source) {
-    return new Call(sentAt, actor, epochSeconds, prefixes, undated, source);
+    return new Call(sentAt, actor, epochSeconds, prefixes, undated, source, name);
+  }
+
+  public Call sentAs(String run) {
+    return new Call(sentAt, actor, epochSeconds, prefixes, undated, origin, run);
   }
 
   /** With who made it, and when. */
-  public Call by(String name, Prefixes own, Instant time) {
-    return new Call(sentAt, name, time.getEpochSecond(), own, undated, origin);
+  public Call by(String token, Prefixes own, Instant time) {
+    return new Call(sentAt, token, time.getEpochSecond(), own, undated, origin, name);
   }
 
   /** Whether it may change the run or batch of that name. */
-  public boolean mayChange(String name) {
-    return prefixes.cover(name);
+  public boolean mayChange(String other) {
+    return prefixes.cover(other);
+  }
+
+  /** For a message to its client, which may not learn another team's names. */
+  public String shown(String other) {
+    return mayChange(other) ? other : "(hidden)";
   }
 
   /**

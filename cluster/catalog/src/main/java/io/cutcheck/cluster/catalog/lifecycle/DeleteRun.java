@@ -21,12 +21,16 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
     RunRow old = RunTable.RUNS.get(tx, run).orElse(null);
     List<String> expiredIn = old == null ? ExpiredMembers.batchesOf(tx, run) : List.of();
     boolean exists = old != null || !expiredIn.isEmpty();
+    long rejected = call.undated() ? 0 : RejectedRuns.lastSet(tx, run);
     // After a forced rebuild the run may yet be found in the store, which this would prevent.
     call.replace(
         tx,
-        old == null ? ExpiredMembers.lastSet(tx, run) : old.lastSet(),
-        exists || RebuildDoubt.isOpen(tx),
+        Math.max(rejected, old == null ? ExpiredMembers.lastSet(tx, run) : old.lastSet()),
+        exists || rejected > 0 || RebuildDoubt.isOpen(tx),
         "the run " + run);
+    if (call.undated()) {
+      return false;
+    }
     List<String> batches = old == null ? expiredIn : old.batches();
     // The call names no batch, so it speaks only for one that has the run to itself.
     List<String> deprived =
@@ -34,14 +38,13 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
             .filter(batch -> batches.size() > 1 || !call.mayChange(batch))
             .filter(batch -> MemberTable.wouldGoUnnoticed(tx, batch, run))
             .toList();
+    batches.forEach(batch -> UploadNames.noteDeletion(tx, batch, run));
     if (old == null) {
       RunRemoval.deleteFrom(tx, expiredIn, run);
     } else {
       RunRemoval.delete(tx, old);
     }
-    if (!call.undated()) {
-      RejectedRuns.forget(tx, run);
-    }
+    RejectedRuns.forget(tx, run);
     String time = Instant.ofEpochSecond(call.epochSeconds()).toString();
     deprived.forEach(batch -> Rejections.deleted(tx, batch, run, time));
     if (exists) {

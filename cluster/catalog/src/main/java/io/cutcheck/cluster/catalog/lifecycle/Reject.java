@@ -9,6 +9,8 @@ import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Tombstones;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.Optional;
 
 /**
@@ -39,8 +41,32 @@ public record Reject(
     if (member.isPresent() || Rejections.REJECTIONS.has(tx, id, Rejections.again(label))) {
       label = Rejections.again(label);
     }
-    call.set(tx, mended, !Rejections.REJECTIONS.has(tx, id, label), "the upload " + label);
+    call.set(
+        tx,
+        Math.max(mended, nameLastSet(tx, id)),
+        !Rejections.REJECTIONS.has(tx, id, label),
+        "the upload " + label);
     Rejections.add(tx, batch, label, problem, time, run == null ? null : call.origin());
     return null;
+  }
+
+  /**
+   * When the name that was sent was last deleted, mended or taken. A call without a position is not
+   * held against the taking, so the loser of a race for a name hears of its conflict at once.
+   */
+  private long nameLastSet(Transaction tx, long batchId) {
+    String sent = call.name();
+    if (sent == null) {
+      return 0;
+    }
+    long taken =
+        RunTable.RUNS
+            .get(tx, sent)
+            .filter(_ -> run == null && !call.undated())
+            .map(other -> ClusterState.positionOf(other.id()))
+            .orElse(0L);
+    long mended = Tombstones.at(tx, Rejections.REJECTIONS.key(batchId, sent));
+    long deleted = UploadNames.deletedAt(tx, call, batch, run == null ? sent : run);
+    return Math.max(taken, Math.max(mended, deleted));
   }
 }

@@ -8,6 +8,7 @@ import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.queue.Checkpoints;
+import io.cutcheck.cluster.catalog.run.RejectedRuns;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class RunRemoval {
 
   static void remove(Transaction tx, RunRow run) {
     ExpiredMembers.forget(tx, run.name());
+    RejectedRuns.replace(tx, run.name());
     erase(tx, run);
   }
 

@@ -5,6 +5,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
 import io.cutcheck.cluster.catalog.call.Call;
+import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.team.BatchEnds;
 
 /**
@@ -18,6 +19,8 @@ public record StopBatch(Call call, String batch) implements Command<Boolean> {
       return false;
     }
     BatchRow.Declaration said = old.declared();
+    long declared = Math.max(ClusterState.positionOf(old.id()), said.runs().at());
+    call.set(tx, declared, !said.stopped(), "the batch " + batch);
     var stopped = new BatchRow.Declaration(said.line(), said.base(), said.runs(), true);
     BatchRow row =
         BatchTable.put(tx, BatchLifecycle.open(tx, call, batch, old.created()).with(stopped));

@@ -11,7 +11,6 @@ import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.batch.ResultTable;
 import io.cutcheck.cluster.catalog.batch.UnvalidatedMembers;
 import io.cutcheck.cluster.catalog.call.Setting;
-import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.check.CheckRequesters;
 import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.check.JobClaim;
@@ -68,9 +67,12 @@ public record Upload(StoredFile file, List<RunUpload> runs)
   }
 
   private UploadOutcome record(Transaction tx, RunUpload upload) {
+    if (!upload.call().mayChange(upload.run())) {
+      return UploadOutcome.refused("this upload's token may not change the run that it leads to");
+    }
     RunRow old = RunTable.RUNS.get(tx, upload.run()).orElse(null);
     // Though the name has a run again, the deletion came between this call and that run.
-    long deleted = Tombstones.at(tx, RunTable.RUNS.key(upload.run()));
+    long deleted = UploadNames.deletedAt(tx, upload.call(), upload.batch(), upload.run());
     long block = upload.call().set(tx, deleted, true, "the run " + upload.run());
     if (old != null && old.id() != upload.sameAs() && old.nonce() != upload.nonce()) {
       return UploadOutcome.of(UploadOutcome.Kind.NAME_TAKEN, old);

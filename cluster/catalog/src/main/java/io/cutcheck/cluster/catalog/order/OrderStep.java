@@ -21,6 +21,7 @@ import io.cutcheck.cluster.catalog.lifecycle.BatchLifecycle;
 import io.cutcheck.cluster.catalog.lifecycle.RunRemoval;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.queue.Checkpoints;
+import io.cutcheck.cluster.catalog.run.RejectedRuns;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.catalog.suite.SuiteTable;
@@ -63,7 +64,15 @@ final class OrderStep {
       if (tx.bytesRead() > enough) {
         return order.after(cursor, tally, null);
       }
-      take(member, RunTable.find(tx, member.run(), member.runId()).orElse(null));
+      RunRow run = RunTable.find(tx, member.run(), member.runId()).orElse(null);
+      if (run == null || !run.isPending()) {
+        take(member, run);
+      } else if (order.kind() != OrderRow.Kind.CHECK) {
+        // No client knows of it, so it is stopped or deleted without being counted.
+        OrderRow.Tally before = tally;
+        take(member, run);
+        tally = before;
+      }
       cursor = member.run();
     }
     boolean finished = members.size() < Orders.STEP && (!order.removes() || clearRejections(id));
@@ -94,6 +103,7 @@ final class OrderStep {
             List.of(
                 Rejections.REJECTIONS.key(id),
                 KeptRuns.KEPT.key(order.batch()),
+                RejectedRuns.REJECTED.key(),
                 Tombstones.keyOf(RunTable.RUNS.key())));
     ResultTable.versions(tx, id).forEach(it -> byName.add(ResultTable.RESULTS.key(id, it)));
     byName.forEach(rows -> readAhead(rows, members.getFirst().run(), members.getLast().run()));

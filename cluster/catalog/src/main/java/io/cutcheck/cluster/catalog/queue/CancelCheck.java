@@ -30,6 +30,9 @@ public record CancelCheck(Call call, String run, String name) implements Command
     List<CheckRow> checks = named(tx, stored, name);
     boolean isWanted = checks.stream().anyMatch(it -> !it.isFinal() && it.wishes().anyWants());
     call.replace(tx, 0, isWanted, "the request for the check " + name + " of " + run);
+    if (call.undated()) {
+      return checks.size(); // It may not overrule a request that is on its way.
+    }
     checks.forEach(check -> CheckTable.cancel(tx, call, CheckRequesters.THE_RUN, stored, check));
     if (new CheckId(stored.id(), run, name).isSuite()) {
       // The call that asks for it may still be on its way.

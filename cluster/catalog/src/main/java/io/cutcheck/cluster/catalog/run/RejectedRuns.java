@@ -23,9 +23,21 @@ public final class RejectedRuns {
    *
    * @param acknowledged whether a client was told 202. If not, its upload is the only one to ask
    * @param clock the cluster's
+   * @param setAt the block of its last upload. Zero if 4.0 wrote the row
+   * @param replaced whether a later run has had its name. Only a call with its hash then gets it
    */
   public record Entry(
-      long runId, String sha256, JsonNode problems, boolean acknowledged, long clock) {}
+      long runId,
+      String sha256,
+      JsonNode problems,
+      boolean acknowledged,
+      long clock,
+      long setAt,
+      boolean replaced) {
+    Entry asReplaced() {
+      return new Entry(runId, sha256, problems, acknowledged, clock, setAt, true);
+    }
+  }
 
   /** By name and the hash of the tar. */
   public static final Table<Entry> REJECTED = new Table<>("rejected-run", Entry.class);
@@ -42,7 +54,7 @@ public final class RejectedRuns {
     @Override
     public Optional<Entry> read(Rows rows) {
       return (sha256 == null
-              ? REJECTED.values(rows, run)
+              ? REJECTED.values(rows, run).filter(entry -> !entry.replaced)
               : REJECTED.get(rows, run, sha256).stream())
           .filter(Entry::acknowledged)
           .max(Comparator.comparingLong(Entry::runId));
@@ -53,18 +65,37 @@ public final class RejectedRuns {
 
   public static void add(Transaction tx, RunRow run, JsonNode problems) {
     String hash = run.facts().tar().hash();
-    boolean wasAcknowledged =
-        REJECTED.get(tx, run.name(), hash).filter(Entry::acknowledged).isPresent();
+    Optional<Entry> told = REJECTED.get(tx, run.name(), hash).filter(Entry::acknowledged);
+    boolean isTold = run.facts().unvalidated().acknowledged();
     forget(tx, run.name(), hash);
     var entry =
         new Entry(
             run.id(),
             hash,
             problems,
-            wasAcknowledged || run.facts().unvalidated().acknowledged(),
-            ClusterState.clock(tx));
+            isTold || told.isPresent(),
+            ClusterState.clock(tx),
+            run.setAt(),
+            !isTold && told.filter(Entry::replaced).isPresent());
     REJECTED.put(tx, entry, run.name(), hash);
     BY_AGE.put(tx, true, kind(entry.acknowledged), entry.clock, run.name(), hash);
+  }
+
+  /** For a run of this name that goes, and was not rejected. */
+  public static void replace(Transaction tx, String run) {
+    REJECTED
+        .values(tx, run)
+        .toList()
+        .forEach(it -> REJECTED.put(tx, it.asReplaced(), run, it.sha256));
+  }
+
+  /** The last block that uploaded a run of this name which was then rejected, or zero. */
+  public static long lastSet(Rows rows, String run) {
+    return REJECTED
+        .values(rows, run)
+        .mapToLong(entry -> Math.max(entry.setAt, ClusterState.positionOf(entry.runId)))
+        .max()
+        .orElse(0);
   }
 
   public static void forget(Transaction tx, String run) {

@@ -29,7 +29,10 @@ public record Tags(SortedMap<String, Setting<String>> settings) {
     return values;
   }
 
-  /** With an upload's tags. Those of its manifest only fill in missing keys. */
+  /**
+   * With an upload's tags. Those of its manifest, or of a call without a position, only fill in
+   * missing keys.
+   */
   public Tags with(Transaction tx, Call call, RunUpload upload) {
     var all = new TreeMap<>(settings);
     upload
@@ -37,7 +40,9 @@ public record Tags(SortedMap<String, Setting<String>> settings) {
         .forEach(
             (key, value) -> {
               Setting<String> old = all.getOrDefault(key, Setting.initially(null));
-              all.put(key, old.add(tx, call, value, "the tag " + key + " of " + upload.run()));
+              if (!call.undated() || old.value() == null || old.value().equals(value)) {
+                all.put(key, old.add(tx, call, value, "the tag " + key + " of " + upload.run()));
+              }
             });
     upload.manifestTags().forEach((key, value) -> all.putIfAbsent(key, Setting.initially(value)));
     return new Tags(all);

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.BatchTable;
+import io.cutcheck.cluster.catalog.batch.MemberTable;
 import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.GateTable;
 import io.cutcheck.cluster.catalog.gate.Night;
@@ -24,9 +25,14 @@ import java.util.stream.Stream;
  * @param versions those that it was asked: first what bare names stand for, and the oldest first
  * @param exploratory the {@link ExploratorySuites} among them
  * @param shortfall null unless it is short, of its declared size or for any of those suites
+ * @param hidden how many of its stored runs no client has been told of
  */
 public record BatchHead(
-    BatchRow row, List<Version> versions, List<Version> exploratory, Shortfall shortfall) {
+    BatchRow row,
+    List<Version> versions,
+    List<Version> exploratory,
+    Shortfall shortfall,
+    int hidden) {
   /** A version of a suite, by its name in rows and by its name for clients. */
   public record Version(String exact, String shown) {
     /** It goes by its bare name only if that stands for no other version in this batch. */
@@ -82,7 +88,8 @@ public record BatchHead(
     List<Version> exploratory = ExploratorySuites.among(rows, row.id(), versions);
     Optional<Shortfall> shortfall =
         shortfall(rows, row, versions.stream().filter(it -> !exploratory.contains(it)));
-    return new BatchHead(row, versions, exploratory, shortfall.orElse(null));
+    return new BatchHead(
+        row, versions, exploratory, shortfall.orElse(null), MemberTable.hidden(rows, row.id()));
   }
 
   private static Optional<Shortfall> shortfall(Rows rows, BatchRow row, Stream<Version> versions) {

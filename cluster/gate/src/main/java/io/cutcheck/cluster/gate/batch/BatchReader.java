@@ -106,7 +106,8 @@ public final class BatchReader {
                   version,
                   detail,
                   after,
-                  Math.max(enough, SMALLEST_PAGE)));
+                  Math.max(enough, SMALLEST_PAGE),
+                  false));
       first = first == null ? page : first;
       page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
       List<ReadMembers.Run> runs = page.runs().unpacked();

@@ -17,7 +17,6 @@ import io.cutcheck.cluster.catalog.batch.ResultRow;
 import io.cutcheck.cluster.catalog.check.Failure;
 import io.cutcheck.cluster.catalog.check.Results;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
-import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -29,9 +28,16 @@ import java.util.TreeMap;
  *
  * @param version null for none
  * @param after the last name of the page before, or null
+ * @param forClient whether runs that no client has been told of are left out, whatever the detail
  */
 public record ReadMembers(
-    String batch, long batchId, String version, Detail detail, String after, int limit)
+    String batch,
+    long batchId,
+    String version,
+    Detail detail,
+    String after,
+    int limit,
+    boolean forClient)
     implements Query<ReadMembers.Page> {
   private static final int PAGE_BYTES = 2 << 20;
   private static final int MOST_REJECTIONS = 10_000;
@@ -112,16 +118,14 @@ public record ReadMembers(
     int bytes = 0;
     boolean withKept = detail == Detail.KNOWN_STATUSES && row.counts().kept() > 0;
     int most = withKept ? Math.min(limit, MOST_MERGED) : limit;
-    boolean hidesSome =
-        detail == Detail.KNOWN_STATUSES && !withKept && RunTable.PENDING.hasAny(rows);
+    int hidden =
+        forClient || detail == Detail.KNOWN_STATUSES ? MemberTable.hidden(rows, batchId) : 0;
     Iterator<MemberRow> members =
-        withKept
-            ? KeptRuns.withMembers(rows, row, after, most + 1).iterator()
-            : MemberTable.MEMBERS
-                .after(rows, after, batchId)
-                .map(Table.Entry::value)
-                .filter(it -> !hidesSome || it.expired() || !RunTable.PENDING.has(rows, it.run()))
-                .iterator();
+        (withKept
+                ? KeptRuns.withMembers(rows, row, after, most + hidden + 1).stream()
+                : MemberTable.MEMBERS.after(rows, after, batchId).map(Table.Entry::value))
+            .filter(member -> hidden == 0 || MemberTable.isShown(rows, member))
+            .iterator();
     while (bytes < PAGE_BYTES && runs.size() < most && members.hasNext()) {
       runs.add(run(rows, join, members.next()));
       bytes += runs.getLast().bytes();

@@ -34,7 +34,7 @@ public final class VerdictPager {
     long id = found.head().row().id();
     ReadMembers.Page page =
         catalog.readRecent(
-            new ReadMembers(batch, id, version, ReadMembers.Detail.ALL, after, most));
+            new ReadMembers(batch, id, version, ReadMembers.Detail.ALL, after, most, true));
     List<RunVerdicts> runs =
         page.runs().unpacked().stream().map(run -> verdicts(run, questions.size())).toList();
     return new VerdictPage(

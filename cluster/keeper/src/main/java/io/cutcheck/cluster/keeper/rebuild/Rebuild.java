@@ -74,12 +74,9 @@ public final class Rebuild {
       throw new RebuildRefused("nothing was rebuilt: " + why);
     }
     if (head.block() == null && head.stopped() == null && repair.backup() == null) {
-      if (!context.foundsItself()) {
-        throw new RebuildRefused(
-            "nothing was rebuilt, because no node that is up knows of a catalog. "
-                + NotServing.INIT_ADVICE);
-      }
-      return new RebuildResult(false, 0, "No node knows of a catalog, so nothing was changed.");
+      throw new RebuildRefused(
+          "nothing was rebuilt, because no node that is up knows of a catalog. "
+              + NotServing.INIT_ADVICE);
     }
     while (true) {
       List<Member> members = context.peers().all();
@@ -116,7 +113,7 @@ public final class Rebuild {
       if (!settled) {
         return Optional.empty();
       }
-      if (!isWanted(rows, source, repair)) {
+      if (!isWanted(rows, source, repair) && !areKeepersRowsWanted(source, repair)) {
         for (long cluster : source.otherArchives()) {
           try (DraftRows its = emptyRows()) {
             RebuildSource other = RebuildSource.surveyOf(context, cluster);
@@ -143,6 +140,19 @@ public final class Rebuild {
     return repair.backupOf() == null
         ? replayed.read(source::hasRunsOf)
         : !isOfOtherCluster(repair.backupOf(), replayed);
+  }
+
+  /** They may be all that is left of their cluster. */
+  private boolean areKeepersRowsWanted(RebuildSource source, LogCall.Repair repair)
+      throws IOException, InterruptedException {
+    if (!(source.furtherRows(null).orElse(null) instanceof KeeperRows further)
+        || chain.head().block() == null) {
+      return false;
+    }
+    try (DraftRows copy = emptyRows()) {
+      further.copyTo(copy, context);
+      return isWanted(copy, source, repair);
+    }
   }
 
   private DraftRows emptyRows() {

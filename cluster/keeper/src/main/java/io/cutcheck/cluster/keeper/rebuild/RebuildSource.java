@@ -74,18 +74,17 @@ final class RebuildSource {
     return source;
   }
 
-  /** The other clusters of which a disk has blocks, unless something is left of the head's. */
+  /** The other clusters of which a disk has blocks. The head may be a mistaken second cluster's. */
   List<Long> otherArchives() throws IOException, InterruptedException {
-    if (head == null
-        || end().isPresent()
-        || context.archive() instanceof BucketArchive
-        || furtherRows(null).isPresent()) {
+    if (head == null || context.archive() instanceof BucketArchive) {
       return List.copyOf(chain.clusterOfDoubt().values());
     }
     LongestChain any = context.archive().survey(OptionalLong.empty());
     return Stream.concat(
             any.last().map(last -> last.id().cluster()).stream(),
             any.clusterOfDoubt().values().stream())
+        .filter(cluster -> cluster != head.id().cluster())
+        .distinct()
         .toList();
   }
 

@@ -63,7 +63,7 @@ public final class ServingCheck {
     }
     if (foreign.isPresent()) {
       throw new RebuildRefused(
-          "nothing was rebuilt, because the cluster is serving, though %s. If they have joined the wrong cluster, correct their --keepers or --zookeeper. To bring that catalog back, stop all nodes, move the folders of the other ones away, start all, and repeat this"
+          "nothing was rebuilt, because the cluster is serving, though %s. If they have joined the wrong cluster, correct their --keepers or --zookeeper. To bring that catalog back, stop all nodes, move the folders of the other ones away, and the `keeper` folders of these, start all, and repeat this"
               .formatted(foreign.get()));
     }
   }
