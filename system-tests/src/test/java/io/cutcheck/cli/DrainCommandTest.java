@@ -5,11 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.testkit.Eventually;
+import io.cutcheck.testkit.Machine;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -98,6 +102,43 @@ class DrainCommandTest {
       }
       assertThat(cutcheck("cluster", "drain", server, "--cancel").exit()).isZero();
       assertThat(cluster.api(2).get("/v1/cluster/drain").json().get("nodes")).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void neitherAKeeperWithoutItsServerNorANodeWithForeignRunsMayGo(@TempDir Path folder)
+      throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 5)) {
+      String server = "--server=" + cluster.url(0);
+      Sample.of(folder, "run", 1).upload(cluster.api(4));
+      cluster.node(4).stop();
+      Path store = cluster.node(4).data().resolve("store");
+      for (Path mark : DurableFiles.list(store)) {
+        if (mark.getFileName().toString().startsWith("cluster-")) {
+          Files.move(mark, store.resolve("cluster-0123456789abcdef"));
+        }
+      }
+      cluster.node(4).start();
+      Api stranger = cluster.api(4);
+      Eventually.holds(
+          "its refusal", () -> stranger.get("/readyz").text().contains("another catalog"));
+
+      Ran foreign = cutcheck("cluster", "drain", server, "node-4");
+      assertThat(foreign.exit()).isEqualTo(2);
+      assertThat(foreign.err()).contains("another cluster's runs");
+      cluster.node(4).stop();
+
+      cluster.node(2).stop();
+      try (Machine plain = cluster.node(2).without("--keeper-port").withFlags("--no-keeper")) {
+        plain.start();
+        cluster.awaitReady(2);
+        assertThat(cutcheck("cluster", "drain", server, "--cancel").exit()).isZero();
+
+        Ran keeper = cutcheck("cluster", "drain", server, "node-2");
+        assertThat(keeper.exit()).isEqualTo(2);
+        assertThat(keeper.err()).contains("--replace-keeper");
+      }
     }
   }
 }

@@ -51,6 +51,34 @@ class InitCommandTest {
     }
   }
 
+  @Test
+  void besideAKeeperWithACatalogThatCannotStartInitAsksForNoRepetition() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 3)) {
+      Sample.of(folder, "run", 1).upload(cluster.api(0));
+      wipe(cluster, 3, 2);
+      for (int node = 0; node < 3; node++) {
+        cluster.node(node).start();
+      }
+      Api api = cluster.api(2);
+      Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
+
+      Ran refused = cutcheck("cluster", "init", "--server", cluster.url(2), "--patience", "1s");
+      assertThat(refused.exit()).as(refused.err()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aLoneNodeThatHasLostItsDiskIsNotRebuilt() throws Exception {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
+      cluster.api(0).put("/v1/suites/s", SUITE).is(201);
+      wipe(cluster, 1, 1);
+      cluster.node(0).start();
+      cluster.awaitReady(0);
+
+      assertThat(cutcheck("cluster", "rebuild", "--server", cluster.url(0)).exit()).isEqualTo(2);
+    }
+  }
+
   private static boolean isWhole(TestCluster cluster) throws Exception {
     return cluster.api(3).get("/readyz?warm=true").status() == 200;
   }

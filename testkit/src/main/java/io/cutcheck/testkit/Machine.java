@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,6 +34,14 @@ public final class Machine implements AutoCloseable {
   /** The same machine, not running, with more on its command line. */
   public Machine withFlags(String... flags) {
     return new Machine(Stream.concat(command.stream(), Stream.of(flags)).toList(), data, log);
+  }
+
+  /** The same machine, not running, without an option and its value. */
+  public Machine without(String option) {
+    var rest = new ArrayList<>(command);
+    int at = rest.indexOf(option);
+    rest.subList(at, at + 2).clear();
+    return new Machine(rest, data, log);
   }
 
   public Path data() {

@@ -81,6 +81,11 @@ final class DrainCommand implements Callable<Integer> {
             "cutcheck: no run needs these nodes any more, but %s may not go, since ZooKeeper may still count on them. Hand each missing or draining server over with --replace-keeper on another node, and repeat this"
                 .formatted(listed(status, "keepers")));
       }
+      if (!status.path("foreign").isEmpty()) {
+        throw new UsageError(
+            "cutcheck: %s may not go, since they have another cluster's runs, which no drain moves. Correct their --keepers or --zookeeper, or stop them, and repeat this"
+                .formatted(listed(status, "foreign")));
+      }
       int copies = status.path("nodes").valueStream().mapToInt(JsonNode::asInt).sum();
       if (copies == 0 && !status.path("oversized").isEmpty()) {
         throw new UsageError(

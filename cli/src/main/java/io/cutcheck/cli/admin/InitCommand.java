@@ -6,6 +6,7 @@ import io.cutcheck.cli.options.DurationConverter;
 import io.cutcheck.cli.options.ServerOptions;
 import io.cutcheck.cluster.client.ClusterClient;
 import io.cutcheck.cluster.client.ClusterException;
+import io.cutcheck.cluster.common.Unavailable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -39,7 +40,8 @@ final class InitCommand implements Callable<Integer> {
       spec.commandLine().getOut().println(cluster.init().path("message").asText());
       return ExitCode.OK.number();
     } catch (ClusterException e) {
-      if (e.status() == 409) {
+      // If its nodes have not brought that catalog up by now, it takes an operator.
+      if (e.status() == 409 || e.getMessage().contains(Unavailable.CANNOT_START)) {
         throw new UsageError("cutcheck: " + e.getMessage()); // Exit 4 would ask for another try.
       }
       throw e;

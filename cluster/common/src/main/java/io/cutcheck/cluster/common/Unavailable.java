@@ -11,6 +11,9 @@ public final class Unavailable extends IOException {
   /** What it says while it waits for {@code cluster init}. */
   public static final String NOT_FOUNDED = "no node that is up knows of a cluster";
 
+  /** What it says while there is a catalog, but too little of its archive is up. */
+  public static final String CANNOT_START = "the catalog can't start";
+
   private static final int MOST_NAMED = 10;
 
   public Unavailable(String message) {

@@ -11,6 +11,8 @@ import io.cutcheck.cluster.catalog.job.Validate;
 import io.cutcheck.cluster.catalog.job.Validation;
 import io.cutcheck.cluster.catalog.lifecycle.Upload;
 import io.cutcheck.cluster.catalog.node.NodeLimits;
+import io.cutcheck.cluster.catalog.order.OrderRow;
+import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.catalog.run.RunFacts;
 import io.cutcheck.cluster.catalog.run.RunRow;
@@ -84,6 +86,23 @@ class UnvalidatedMembersTest {
     assertThat(played.catalog.read(new BatchEnds(0)).ended()).hasSize(1);
   }
 
+  @Test
+  void noCallOnItsBatchShowsARunWhoseUploadStillWaits() throws Exception {
+    var played = new PlayedCatalog();
+    played.night("b", 0);
+    upload(played, SuiteChoice.of("s"), false);
+
+    assertThat(played.batches.describe("b", 100).runs()).hasSize(20);
+    assertThat(played.batches.list(Prefixes.ANY, null, null, false, 1).getFirst().runs())
+        .isEqualTo(20);
+    assertThat(played.batches.verdicts().page("b", "s", null, 100).runs()).hasSize(20);
+    assertThat(exit(played, Baseline.NONE)).isNotZero();
+    for (var kind : List.of(OrderRow.Kind.CHECK, OrderRow.Kind.CANCEL, OrderRow.Kind.DELETE)) {
+      var order = new StartOrder(played.now(), kind, "b", SuiteChoice.of("s"));
+      assertThat(played.catalog.execute(order).orElseThrow().tally().done()).isEqualTo(20);
+    }
+  }
+
   private static int exit(PlayedCatalog played, Baseline baseline) throws Exception {
     return played
         .gate(played.now(), "b", new DigestService.Request(baseline, false, false))
@@ -93,9 +112,15 @@ class UnvalidatedMembersTest {
   }
 
   private static RunRow upload(PlayedCatalog played, SuiteChoice suite) throws Unavailable {
+    return upload(played, suite, true);
+  }
+
+  private static RunRow upload(PlayedCatalog played, SuiteChoice suite, boolean acknowledged)
+      throws Unavailable {
     Blob tar = Sha256.of(new byte[1]);
     var file = new StoredFile("unread", tar, List.of(), played.catalog.position());
-    var facts = RunFacts.guess(tar, 1, new Unvalidated(LIMITS, List.of(), true, false, true));
+    var facts =
+        RunFacts.guess(tar, 1, new Unvalidated(LIMITS, List.of(), true, false, acknowledged));
     var upload =
         new RunUpload(
             played.now(),

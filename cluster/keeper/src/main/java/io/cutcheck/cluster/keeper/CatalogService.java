@@ -282,6 +282,12 @@ public final class CatalogService implements AutoCloseable {
     return founded;
   }
 
+  /** Those of these members that have another catalog's runs, and so never become ready. */
+  public List<String> foreignAmong(List<String> nodes) throws IOException, InterruptedException {
+    var shown = context.ask(nodes, LogCall.KNOWN_POSITIONS, context.keeper());
+    return ServingCheck.foreignAmong(shown, client);
+  }
+
   /**
    * Has the leader rebuild the catalog, and waits a while for the cluster to serve again.
    *

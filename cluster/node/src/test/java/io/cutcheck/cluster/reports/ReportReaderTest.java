@@ -11,9 +11,13 @@ import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.lifecycle.DeleteRun;
 import io.cutcheck.cluster.catalog.lifecycle.UploadOutcome;
 import io.cutcheck.cluster.catalog.lookup.CheckByName.Found;
+import io.cutcheck.cluster.catalog.node.NodeLimits;
 import io.cutcheck.cluster.catalog.queue.AskQuery;
 import io.cutcheck.cluster.catalog.queue.CancelCheck;
 import io.cutcheck.cluster.catalog.repair.LostFiles;
+import io.cutcheck.cluster.catalog.run.RunFacts;
+import io.cutcheck.cluster.catalog.run.RunRow;
+import io.cutcheck.cluster.catalog.run.Unvalidated;
 import io.cutcheck.cluster.catalog.suite.StoreSuite;
 import io.cutcheck.cluster.checking.JobServices;
 import io.cutcheck.cluster.common.Unavailable;
@@ -33,6 +37,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -120,6 +125,28 @@ class ReportReaderTest {
           Verdict verdict = waiting.resultNow().orElseThrow().verdicts().getFirst();
           assertThat(verdict.status()).isEqualTo(Status.FAILED);
           assertThat(verdict.toBytes()).asString().contains("upload them again");
+        });
+  }
+
+  @Test
+  void aWaitThatBeganBeforeTheValidationEndsWithTheRunsFigures() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          SimulatedNode node = cluster.start("a", "");
+          ReportReader reader = readerOn(node);
+          Found found = checkedRun(node.catalog(), 400);
+          RunRow run = found.run();
+          var reading =
+              new Unvalidated(new NodeLimits(9, 9, 9, 9, 9), List.of(), false, false, true);
+          RunRow unread = run.withLogs(run.logs(), RunFacts.guess(run.facts().tar(), 1, reading));
+          Future<Optional<Report>> waiting =
+              node.tasks().submit(() -> reader.await(new Found(unread, found.check()), WAIT));
+          cluster.clock().sleep(Duration.ofSeconds(1));
+          node.catalog().execute(new CancelCheck(now(node.catalog()), "run", "suite"));
+          cluster.clock().sleep(Duration.ofSeconds(3));
+
+          assertThat(waiting.resultNow().map(Report::events)).contains(400);
         });
   }
 

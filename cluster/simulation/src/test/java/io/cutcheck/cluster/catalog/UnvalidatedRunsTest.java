@@ -315,6 +315,34 @@ class UnvalidatedRunsTest {
     assertThat(rejected()).isEmpty();
   }
 
+  @Test
+  void aRejectionIsNotThatOfALaterRunWhichHasGone() {
+    send("r", BAD, null, null, null);
+    read("r");
+    send("r", "logs", null, null, null);
+    read("r");
+    client.pass(Client.RETENTION.multipliedBy(3));
+
+    assertThat(client.stored("r")).isEmpty();
+    assertThat(rejected()).isEmpty();
+    var byHash = new RejectedRuns.Acknowledged("r", Client.blob(BAD).hash());
+    assertThat(client.catalog.inspect(byHash::read)).isPresent();
+
+    send("r", BAD, null, null, null);
+    read("r");
+    assertThat(rejected()).isPresent();
+  }
+
+  @Test
+  void aLateDeletionErasesNoLaterRejection() {
+    var late = new DeleteRun(client.now(), "r");
+    send("r", BAD, null, null, null);
+    read("r");
+    CommandHistoriesTest.runUnlessRefused(client, late);
+
+    assertThat(rejected()).isPresent();
+  }
+
   private UploadOutcome.Kind send(
       String run, String logs, String batch, SuiteChoice suite, UploadOrigin origin) {
     return client.send(

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import io.cutcheck.cluster.catalog.node.CancelDrain;
 import io.cutcheck.cluster.catalog.node.DrainList;
 import io.cutcheck.cluster.catalog.node.Join;
+import io.cutcheck.cluster.catalog.node.Layout;
 import io.cutcheck.cluster.catalog.node.Leave;
 import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.catalog.node.StartDrain;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -268,6 +270,18 @@ class DrainTest {
       Doubt.raise(tx);
       return null;
     }
+  }
+
+  @Test
+  void theAdviceNamesEveryNodeOfALargeZoneThatIsLost() throws Exception {
+    var catalog = new MemoryCatalog();
+    catalog.execute(new Join(new NodeRow("a", 1, URI.create("http://a"), "A", true, 1, true)));
+    List<String> lost = IntStream.range(100, 160).mapToObj(at -> "b" + at).toList();
+    for (String id : lost) {
+      catalog.execute(new Join(new NodeRow(id, 1, URI.create("http://" + id), "B", true, 1, true)));
+      catalog.execute(new Leave(id, 1));
+    }
+    assertThat(catalog.read(new Layout.Shortfall())).contains(lost);
   }
 
   private static boolean mayGo(SimulatedNode asked) throws Exception {

@@ -65,7 +65,7 @@ final class LeaderStart {
       start();
     } catch (Unavailable | MissingBlocks | DamagedData e) {
       throw new NotServing(
-          NotServing.Kind.WITHOUT_ARCHIVE, "the catalog can't start: " + e.getMessage());
+          NotServing.Kind.WITHOUT_ARCHIVE, Unavailable.CANNOT_START + ": " + e.getMessage());
     }
   }
 

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.keeper.RebuildRefused;
 import io.cutcheck.cluster.keeper.rpc.HeardPosition;
 import io.cutcheck.cluster.keeper.rpc.LogCall;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -46,6 +47,12 @@ public final class ServingCheck {
                 it.moment().cluster() != heard.cluster()
                     || it.moment().position() > heard.position()
                     || it.moment().open() != read.open());
+  }
+
+  /** Those that have another catalog's runs. */
+  public static List<String> foreignAmong(
+      Map<String, LogCall.KnownPositions> shown, Catalog catalog) throws IOException {
+    return ForeignStores.among(shown, catalog.readRecent(new Read(0)).storeId()).nodes();
   }
 
   /** Which members have another catalog's runs, in words. */

@@ -80,7 +80,7 @@ public final class MembershipRecorder {
               workers.contains(member),
               member.formatLevel(),
               true,
-              member.runsZooKeeper(),
+              member.runsZooKeeper() || leavesAServerDown(tx, member),
               member.machine(),
               member.address());
       if (!row.equals(absent.remove(member.id()))) {
@@ -95,5 +95,11 @@ public final class MembershipRecorder {
             : Set.of();
     awaySinceMillis.keySet().retainAll(away);
     away.forEach(row -> awaySinceMillis.putIfAbsent(row, ClusterState.clock(tx)));
+  }
+
+  /** A keeper that is started without its server stays one, until that server is replaced. */
+  private boolean leavesAServerDown(Rows rows, Member member) {
+    return peers.serversDown() > 0
+        && NodeRow.TABLE.get(rows, member.id()).filter(NodeRow::runsZooKeeper).isPresent();
   }
 }

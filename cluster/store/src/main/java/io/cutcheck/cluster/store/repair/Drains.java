@@ -125,15 +125,14 @@ public record Drains(Catalog catalog, Peers peers, IntSupplier servers) {
     return files.heldBy(keepersAmong(draining), unconfirmed, false);
   }
 
-  /** A keeper that is down has been replaced once members run all the servers. */
+  /** A keeper whose server is down has been replaced once members run all the servers. */
   private List<String> keepersAmong(List<String> nodes) throws Unavailable {
     List<String> running =
         peers.all().stream().filter(Member::runsZooKeeper).map(Member::id).distinct().toList();
-    List<String> down = nodes.stream().filter(node -> peers.find(node).isEmpty()).toList();
     List<String> stopped =
-        down.isEmpty() || running.size() >= servers.getAsInt()
+        running.size() >= servers.getAsInt()
             ? List.of()
-            : catalog.readRecent(new ReadKeepers(down));
+            : catalog.readRecent(new ReadKeepers(nodes));
     return nodes.stream().filter(node -> running.contains(node) || stopped.contains(node)).toList();
   }
 

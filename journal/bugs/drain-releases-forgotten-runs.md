@@ -1,0 +1,13 @@
+# Drain releases forgotten runs
+
+**Found by** an independent test of drains.
+
+**How it showed.** After a restore, drained nodes were released with the only copies of runs that were not back yet.
+
+**Cause.** The drain counted only files that have rows.
+
+**Fix.** Each store records in `StoreReturns` how far it has come since the last forced rebuild. Until its runs are back it goes on, deletes no file that the catalog lacks, and is not released by a drain. Below format level 4 the doubt stands for that record. A node that keeps logs which can't come back makes the drain exit with 2.
+
+**Test.** `DrainTest.aNodeMayNotGoUntilItsForgottenRunsAreBackWhateverIsAccepted`.
+
+**Cost.** Drains wait after a restore. To give up logs that can't come back, stop the node and drain it again.
