@@ -67,9 +67,9 @@ class ReceiptsTest {
       assertThat(alarms(api)).singleElement().asString().contains(LACKS);
       assertThat(api.get("/metrics").text()).containsPattern("cutcheck_alarms_total [1-9]");
 
-      assertRefused(tryRebuild(cluster));
-      assertThat(api.persist("POST", "/admin/rebuild", new byte[0]).is(200).text())
-          .contains("nothing was changed", "--force");
+      assertThat(tryRebuild(cluster).exit()).isEqualTo(2);
+      assertThat(api.persist("POST", "/admin/rebuild", new byte[0]).is(409).text())
+          .contains("nothing was rebuilt", LACKS, "--force");
       assertRefused(gate(cluster));
       assertThat(rebuild(cluster, "--force").out()).contains("in doubt");
       cluster.awaitReady(0);

@@ -97,9 +97,10 @@ class UnvalidatedMembersTest {
         .isEqualTo(20);
     assertThat(played.batches.verdicts().page("b", "s", null, 100).runs()).hasSize(20);
     assertThat(exit(played, Baseline.NONE)).isNotZero();
+    // The other members have no run for an order to count.
     for (var kind : List.of(OrderRow.Kind.CHECK, OrderRow.Kind.CANCEL, OrderRow.Kind.DELETE)) {
       var order = new StartOrder(played.now(), kind, "b", SuiteChoice.of("s"));
-      assertThat(played.catalog.execute(order).orElseThrow().tally().done()).isEqualTo(20);
+      assertThat(played.catalog.execute(order).orElseThrow().tally().done()).isZero();
     }
   }
 

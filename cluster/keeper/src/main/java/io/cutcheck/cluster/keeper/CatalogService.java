@@ -312,8 +312,8 @@ public final class CatalogService implements AutoCloseable {
         return result;
       }
       if (!options.force()) {
-        return new RebuildResult(
-            false, result.position(), result.message() + " But " + alarm.message() + ".");
+        throw new RebuildRefused(
+            "nothing was rebuilt. The cluster is serving, but " + alarm.message());
       }
       stopFor(alarm.receipt());
       return ask(repair);

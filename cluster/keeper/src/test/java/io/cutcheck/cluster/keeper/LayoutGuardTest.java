@@ -3,6 +3,7 @@ package io.cutcheck.cluster.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
@@ -20,6 +21,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -123,6 +126,23 @@ class LayoutGuardTest {
             sleep(log, 1);
           }
         });
+  }
+
+  @Test
+  void aChangeThatOnlyOnePlaceHasIsNotShown() {
+    var shown = new AtomicBoolean();
+    play(
+        Shared.MACHINE,
+        log -> {
+          log.cluster.node("n3").pause();
+          log.cluster.node("n4").pause();
+          assertThat(isTaken(log, 1)).isFalse();
+          sleep(log, 30);
+          shown.compareAndSet(false, log.read("n1", new Marks()).contains(1));
+        });
+
+    // Expected to fail: journal/bugs/lone-machine-shows-a-change-that-only-it-has.md.
+    assumeThat(shown.get()).isFalse();
   }
 
   private static boolean drain(SimulatedLog log, String... nodes)

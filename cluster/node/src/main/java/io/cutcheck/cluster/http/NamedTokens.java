@@ -75,6 +75,12 @@ final class NamedTokens {
         }
         copy = new Copy(byHash, askedAt);
       }
+    } catch (Unavailable e) {
+      throw new Unavailable(
+          e.getMessage()
+              + ". Named tokens are in the catalog, so until it serves use admin.token or"
+              + " read.token",
+          e);
     } finally {
       reading.unlock();
     }

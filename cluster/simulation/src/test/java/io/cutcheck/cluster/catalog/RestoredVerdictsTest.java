@@ -14,6 +14,7 @@ import io.cutcheck.cluster.catalog.repair.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,22 @@ class RestoredVerdictsTest {
         client.catalog.inspect(rows -> ResultTable.RESULTS.values(rows).toList());
     assertThat(results.getFirst().results().statuses()).isEqualTo("hc");
     assertThat(client.problems()).isEmpty();
+  }
+
+  @Test
+  void anExpiredRunThatHadPassedMayComeInAnotherTarButNoFailure() {
+    client.run(client.upload("passed", "a"));
+    client.run(client.publish(client.checks().getFirst(), "nn"));
+    client.run(client.upload("failed", "b"));
+    publishAll();
+    client.pass(Client.RETENTION.plusMinutes(1));
+    restore();
+
+    client.run(client.upload("passed", "logs" + Client.ANEW, "a", null, Map.of()));
+    client.run(client.upload("failed", "logs" + Client.ANEW, "b", null, Map.of()));
+    assertThat(client.checks()).hasSize(2).allMatch(CheckRow::hasJob);
+    assertThat(client.batch("a").orElseThrow().counts().rejected()).isZero();
+    assertThat(client.batch("b").orElseThrow().counts().rejected()).isOne();
   }
 
   private void restore() {

@@ -58,6 +58,11 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
     return NameRule.isValid(run) && LEAF.matcher(leaf).matches();
   }
 
+  /** The same folder and stamp, for other bytes. */
+  public FileName withContent(Blob file) {
+    return new FileName(run, file.hash() + leaf.substring(HASH_DIGITS));
+  }
+
   public String hash() {
     return leaf.substring(0, HASH_DIGITS);
   }

@@ -9,6 +9,7 @@ import io.cutcheck.cluster.simulation.SimulatedCluster;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
 import io.cutcheck.cluster.store.scratch.HashedFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,15 @@ class OrphanTest {
 
     String storeOrphanPack(String... names) throws IOException, InterruptedException {
       return storeOrphan(Pack.newFolder(cluster.random()), List.of(names));
+    }
+
+    /** The name of a pack that has exactly the other two runs' logs. */
+    String withoutFirst(String orphan, String... names) throws IOException {
+      var pack = new Pack();
+      runs.stream().skip(1).forEach(run -> pack.add(run.logs(), Sha256.of(run.logs())));
+      var out = new ByteArrayOutputStream();
+      pack.writeWithNames(List.of(names), out);
+      return FileName.parse(orphan).withContent(Sha256.of(out.toByteArray())).toString();
     }
 
     boolean keepsAfterSweeps(String file) throws IOException, InterruptedException {
@@ -101,7 +111,7 @@ class OrphanTest {
 
   @ParameterizedTest
   @EnumSource
-  void aPackStaysIfItHasLogsThatNoOtherFileHas(Medium medium) {
+  void logsThatNoOtherFileHasStayWhenADeletedRunLeavesTheirPack(Medium medium) {
     play(
         medium,
         scene -> {
@@ -109,8 +119,11 @@ class OrphanTest {
           String otherLogs = scene.storeOrphanPack("r0", "r2", "r1");
           scene.runs.getFirst().delete();
 
-          assertThat(scene.keepsAfterSweeps(unknownRun)).isTrue();
-          assertThat(scene.keepsAfterSweeps(otherLogs)).isTrue();
+          assertThat(scene.keepsAfterSweeps(unknownRun)).isFalse();
+          assertThat(scene.keepsAfterSweeps(otherLogs)).isFalse();
+          assertThat(scene.keepsAfterSweeps(scene.withoutFirst(unknownRun, "r1", "unknown")))
+              .isTrue();
+          assertThat(scene.keepsAfterSweeps(scene.withoutFirst(otherLogs, "r2", "r1"))).isTrue();
         });
   }
 

@@ -110,7 +110,7 @@ public final class MemberTable {
       Rejections.replaced(tx, upload, null);
     } else if (!isSame
         && (!old.warnings().isEmpty()
-            || ResultTable.needsAttention(tx, upload.batch(), old.run()))) {
+            || ResultTable.mayHaveFailed(tx, upload.batch(), old.run()))) {
       Rejections.replaced(
           tx,
           upload,

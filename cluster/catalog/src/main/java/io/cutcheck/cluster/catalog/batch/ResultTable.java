@@ -74,16 +74,20 @@ public final class ResultTable {
         .toList();
   }
 
-  /** Whether any result of the member is not final, or would fail a gate, if only a strict one. */
+  /** Whether any result of the member does. */
   static boolean needsAttention(Rows rows, String batch, String run) {
+    return of(rows, batch, run).anyMatch(ResultRow::needsAttention);
+  }
+
+  /** Whether other logs could hide something. To forge that in a backup is to drop the member. */
+  static boolean mayHaveFailed(Rows rows, String batch, String run) {
+    return of(rows, batch, run).anyMatch(it -> it.needsAttention() && !it.passedInBackup());
+  }
+
+  private static Stream<ResultRow> of(Rows rows, String batch, String run) {
     long id = BatchTable.require(rows, batch).id();
     return versions(rows, id).stream()
-        .flatMap(version -> RESULTS.get(rows, id, version, run).stream())
-        .anyMatch(
-            result ->
-                !result.fingerprints().isEmpty()
-                    || !result.results().allFinal()
-                    || !result.results().partlyConfirmed().isEmpty());
+        .flatMap(version -> RESULTS.get(rows, id, version, run).stream());
   }
 
   /** Whether the first member has each finding that the second has so far in its verdicts. */

@@ -98,7 +98,8 @@ public final class RestoredVerdicts {
     if (results.anyFinal()) {
       Results none = Results.running(results.statuses().length()).failed();
       String batch = BatchTable.BY_ID.get(tx, row.number(0)).orElseThrow();
-      var result = new ResultRow(row.value().run(), none, false, List.of());
+      var result =
+          new ResultRow(row.value().run(), none, false, List.of(), !row.value().needsAttention());
       ResultTable.put(tx, batch, row.text(1), result, List.of());
     }
   }

@@ -72,7 +72,12 @@ final class BucketSweeper {
     runs = new RunsOfFiles(catalog);
     PackSearch.Source source = (file, reader) -> files.bucket().get(file.toString(), reader);
     search = new PackSearch(catalog, source);
-    orphans = new OrphanSweep(catalog, FileTable.BUCKET, source);
+    orphans =
+        new OrphanSweep(
+            catalog,
+            FileTable.BUCKET,
+            source,
+            (_, file, content) -> files.bucket().put(file.toString(), content));
   }
 
   /** The runs that lacked a file in the last sweep. */

@@ -19,6 +19,7 @@ import java.util.List;
  * One of the {@link UnreferencedFiles} whose writer never recorded it. It is written since the last
  * forced rebuild and holds no lost run, so no client was promised these very bytes. It is kept all
  * the same, until a client deletes one of its runs and the others are deleted or stored elsewhere.
+ * If some are neither, they first get a pack of their own.
  */
 public record Orphan(FileName file, List<Part> parts) {
   /**
@@ -39,6 +40,20 @@ public record Orphan(FileName file, List<Part> parts) {
     @Override
     public Boolean read(Rows rows) {
       return orphan.isDue(rows);
+    }
+  }
+
+  /** The names of its runs that have been deleted. */
+  public record Deleted(Orphan orphan) implements Query<List<String>> {
+    /** The format level from which every keeper knows this query. */
+    static final int LEVEL = 4;
+
+    @Override
+    public List<String> read(Rows rows) {
+      return orphan.parts.stream()
+          .filter(part -> orphan.isDeleted(rows, part))
+          .map(Part::run)
+          .toList();
     }
   }
 

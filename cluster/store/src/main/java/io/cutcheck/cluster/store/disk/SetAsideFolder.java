@@ -86,6 +86,14 @@ public final class SetAsideFolder {
     }
   }
 
+  /** A new copy, which is as old as the other. */
+  public void putBeside(FileName other, FileName file, byte[] content) throws IOException {
+    long since = of(other).stream().mapToLong(Aside::since).max().orElse(0);
+    Path path = Files.write(place(file, since), content);
+    DurableFiles.sync(path);
+    DurableFiles.syncFolder(path.getParent());
+  }
+
   void delete(Aside aside) throws IOException {
     Files.deleteIfExists(aside.path());
     try {

@@ -72,7 +72,9 @@ public final class DiskSweeper {
     this.disk = spares.holders().disk();
     this.tasks = tasks;
     search = new PackSearch(catalog, disk.setAside()::read);
-    orphans = new OrphanSweep(catalog, remover.holder(), disk.setAside()::read);
+    orphans =
+        new OrphanSweep(
+            catalog, remover.holder(), disk.setAside()::read, disk.setAside()::putBeside);
   }
 
   /** A large disk is swept less often, so the catalog's load is about the same at any size. */
