@@ -16,6 +16,7 @@ import io.cutcheck.cluster.catalog.cluster.Terms;
 import io.cutcheck.cluster.catalog.node.CancelDrain;
 import io.cutcheck.cluster.catalog.node.NodePromises;
 import io.cutcheck.cluster.catalog.node.StartDrain;
+import io.cutcheck.cluster.catalog.run.StoreReturns;
 import io.cutcheck.cluster.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -104,6 +105,7 @@ class LayoutGuardTest {
           log.start(leader);
           sleep(log, 30);
           log.execute(leader, new NodePromises.Declare(leader, new NodePromises(3, 1, 1)));
+          log.execute(leader, new StoreReturns.Note(leader, 0, StoreReturns.Stage.UNDER_WAY));
           assertThat(isTaken(log, 1)).isFalse();
 
           assertThat(drain(log, "n3", "n4")).isTrue();

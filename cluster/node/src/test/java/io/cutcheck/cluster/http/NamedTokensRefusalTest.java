@@ -17,7 +17,7 @@ class NamedTokensRefusalTest {
         cluster -> {
           SimulatedNode node = cluster.start("a", "");
           var tokens = new NamedTokens(node.catalog(), cluster.clock());
-          cluster.keepers().stallUntil(Long.MAX_VALUE / 2);
+          cluster.zooKeeper().setDown(true);
 
           assertThatThrownBy(() -> node.call(() -> tokens.find(NamedToken.PREFIX + "x")))
               .hasStackTraceContaining("admin.token");

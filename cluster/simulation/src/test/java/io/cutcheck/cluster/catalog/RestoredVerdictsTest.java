@@ -92,7 +92,9 @@ class RestoredVerdictsTest {
     client.run(client.publish(client.checks().getFirst(), "nn"));
     client.run(client.upload("failed", "b"));
     publishAll();
-    client.pass(Client.RETENTION.plusMinutes(1));
+    client.pass(Client.RETENTION.minusMinutes(1));
+    List.of("a", "b").forEach(it -> client.run(client.upload("later", "logs", it, null, Map.of())));
+    client.pass(Duration.ofMinutes(2));
     restore();
 
     client.run(client.upload("passed", "logs" + Client.ANEW, "a", null, Map.of()));

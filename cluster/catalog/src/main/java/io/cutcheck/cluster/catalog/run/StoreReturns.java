@@ -1,8 +1,8 @@
 package io.cutcheck.cluster.catalog.run;
 
-import io.cutcheck.cluster.catalog.Command;
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Rows;
+import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.cluster.HistoryTable;
@@ -30,7 +30,7 @@ public final class StoreReturns {
   }
 
   /** A holder's word, for the rebuild at that position. */
-  public record Note(String holder, long rebuild, Stage stage) implements Command<Void> {
+  public record Note(String holder, long rebuild, Stage stage) implements StartupCommand<Void> {
     @Override
     public Void apply(Transaction tx) {
       if (rebuild == RebuildDoubt.raisedAt(tx)) {
