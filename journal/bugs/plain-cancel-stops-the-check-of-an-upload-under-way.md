@@ -6,8 +6,8 @@
 
 **Cause.** It noted a tombstone though it changed nothing.
 
-**Fix.** A cancellation or deletion without a position writes nothing.
+**Fix.** A cancellation without a position writes nothing. A deletion without one still notes its tombstone: that only gives an upload under way a 503, as `LateCallsTest` requires.
 
-**Test.** `LateCallsRuleTest.callsWithoutAPositionOverruleNoUploadThatIsUnderWay`.
+**Test.** `LateCallsRuleTest.aCancellationWithoutAPositionStopsNoUploadThatIsUnderWay`.
 
 **Cost.** None.

@@ -311,16 +311,13 @@ class LateCallsRuleTest {
   }
 
   @Test
-  void callsWithoutAPositionOverruleNoUploadThatIsUnderWay() {
+  void aCancellationWithoutAPositionStopsNoUploadThatIsUnderWay() {
     client.run(client.upload("r", "logs", null, null, Map.of()));
     Upload repeat = client.upload("r", "b");
-    Upload first = client.upload("q", "b");
     client.run(new CancelCheck(client.now().asUndated(), "r", "s"));
-    client.run(new DeleteRun(client.now().asUndated(), "q"));
-    client.run(client.order(client.now().asUndated(), OrderRow.Kind.DELETE, "b"));
 
     assertThat(client.send(repeat)).isEqualTo(UploadOutcome.Kind.SAME);
-    assertThat(client.send(first)).isEqualTo(UploadOutcome.Kind.CREATED);
-    assertThat(client.checks()).extracting(CheckRow::statuses).containsExactly("rr", "rr");
+
+    assertThat(client.checks()).extracting(CheckRow::statuses).containsExactly("rr");
   }
 }

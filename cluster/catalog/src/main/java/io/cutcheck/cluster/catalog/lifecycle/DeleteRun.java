@@ -28,9 +28,7 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
         Math.max(rejected, old == null ? ExpiredMembers.lastSet(tx, run) : old.lastSet()),
         exists || rejected > 0 || RebuildDoubt.isOpen(tx),
         "the run " + run);
-    if (call.undated()) {
-      return false;
-    }
+
     List<String> batches = old == null ? expiredIn : old.batches();
     // The call names no batch, so it speaks only for one that has the run to itself.
     List<String> deprived =
@@ -44,7 +42,9 @@ public record DeleteRun(Call call, String run) implements Command<Boolean> {
     } else {
       RunRemoval.delete(tx, old);
     }
-    RejectedRuns.forget(tx, run);
+    if (!call.undated()) {
+      RejectedRuns.forget(tx, run);
+    }
     String time = Instant.ofEpochSecond(call.epochSeconds()).toString();
     deprived.forEach(batch -> Rejections.deleted(tx, batch, run, time));
     if (exists) {

@@ -35,9 +35,7 @@ public record StartOrder(Call call, OrderRow.Kind kind, String batch, SuiteChoic
       boolean changes = row != null && !row.deleting();
       long lastSet = changes ? Math.max(row.setAt(), Tombstones.at(tx, key)) : 0;
       call.replace(tx, lastSet, changes, "the batch " + batch);
-      if (!call.undated()) {
-        Tombstones.note(tx, key);
-      }
+      Tombstones.note(tx, key);
     } else {
       call.set(tx, Tombstones.at(tx, key), row != null, "the batch " + batch);
     }
