@@ -16,6 +16,7 @@ import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -130,9 +131,15 @@ public final class LoopEvaluator {
             columns,
             inner -> {
               List<Supplier<Object>> values = Lists.map(columns, inner::typed);
-              return () -> action.accept(Lists.map(values, Supplier::get));
+              return () -> action.accept(rowOf(values));
             })
         .run();
+  }
+
+  /** Each reading makes a new copy of a string, so a wide row keeps only one of each. */
+  private static List<Object> rowOf(List<Supplier<Object>> values) {
+    var kept = new HashMap<Object, Object>();
+    return Lists.map(values, value -> kept.computeIfAbsent(value.get(), Function.identity()));
   }
 
   private Supplier<Object> typed(Expr expr) {

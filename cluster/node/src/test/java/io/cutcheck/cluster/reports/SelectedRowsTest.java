@@ -3,10 +3,13 @@ package io.cutcheck.cluster.reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.check.CheckOptions;
+import io.cutcheck.check.Checker;
 import io.cutcheck.query.SelectRequest;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -21,5 +24,11 @@ class SelectedRowsTest {
 
     assertThat(found.rows().length()).isEqualTo("[]".length());
     assertThat(found.incomplete()).isPresent();
+
+    var rows = new ArrayList<List<Object>>();
+    new Checker(trace).select(select.question(1_000_000), CheckOptions.DEFAULT, rows::add);
+    assertThat(rows.getFirst().stream().map(System::identityHashCode).distinct())
+        .as("copies of the string")
+        .hasSize(1);
   }
 }
