@@ -229,6 +229,7 @@ public final class Node implements AutoCloseable {
     persist(store::catchUp);
     persist(() -> services.jobs().warmUp().start(tasks));
     services.jobs().leases().awaitHeard(TO_BE_HEARD);
+    services.jobs().room().start(tasks);
     readiness.open();
     coordinators.start();
     cpu.start();
@@ -331,7 +332,7 @@ public final class Node implements AutoCloseable {
   }
 
   private Optional<String> obstacle() {
-    return disk.fault().or(this::outage).or(readiness::obstacle);
+    return disk.fault().or(store::ownFault).or(this::outage).or(readiness::obstacle);
   }
 
   /** Why the catalog is out of this node's reach. */
