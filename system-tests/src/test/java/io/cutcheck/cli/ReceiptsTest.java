@@ -71,7 +71,7 @@ class ReceiptsTest {
       assertThat(api.persist("POST", "/admin/rebuild", new byte[0]).is(409).text())
           .contains("nothing was rebuilt", LACKS, "--force");
       assertRefused(gate(cluster));
-      assertThat(rebuild(cluster, "--force").out()).contains("in doubt");
+      assertThat(rebuild(cluster, "--force").out()).contains("in doubt", "resolutions");
       cluster.awaitReady(0);
       assertThat(gate(cluster).exit()).isEqualTo(3);
       assertThat(library.describeRun("good").has("sha256")).isTrue();
@@ -186,10 +186,11 @@ class ReceiptsTest {
       assertThat(alarms(api)).hasSize(1);
       assertThat(submit(cluster, "good", false).exit()).isZero();
       assertThat(gate(cluster).exit()).isZero();
-      rebuild(cluster);
+      assertThat(tryRebuild(cluster).exit()).isEqualTo(2);
       assertThat(api.get("/metrics").text()).contains("cutcheck_catalog_stopped 0");
       rebuild(cluster, "--accept=");
       assertThat(alarms(api)).isEmpty();
+      rebuild(cluster);
     }
   }
 

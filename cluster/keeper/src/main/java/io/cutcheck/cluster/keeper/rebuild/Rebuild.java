@@ -38,7 +38,8 @@ public final class Rebuild {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final String IN_DOUBT =
       " Every batch is in doubt, also one that begins later, and none passes until `cutcheck"
-          + " cluster rebuild --accept PREFIX`. Send the latest runs, suites, pins and mutes again."
+          + " cluster rebuild --accept PREFIX`. Send the latest runs, suites and pins again, and"
+          + " repeat the latest gates of lines, resolutions, mutes and merges."
           + " Nothing expires until `--accept ''`.";
 
   private final LogContext context;
