@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import http.client
 import json
+import math
 import os
 import re
 import shutil
@@ -19,7 +20,7 @@ import urllib.parse
 import urllib.request
 import warnings
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .checking import find_program
@@ -32,6 +33,7 @@ _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a lo
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _SHUNNED_SECONDS = 60
+_SECONDS_TO_TELL = 60  # The upload before it may have waited for the cluster already.
 _UPLOAD_WAITS = (1, 2, 4, 8, 16, 32)  # The seconds for which an upload will wait at the first node that it asks, and at the next ones.
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
 _INCLUDES = re.compile(rb"(?m)^(\xef\xbb\xbf)?\s*[\"']?include[\"']?\s*=")
@@ -45,8 +47,9 @@ class ClusterError(Exception):
     With the status 412, the cluster has lost calls that it had acknowledged to this client.
     """
 
-    def __init__(self, status, problem):
+    def __init__(self, status, problem, by_a_node=False):
         super().__init__(f"{status}: {json.dumps(problem)}")
+        self._by_a_node = by_a_node
         self.status = status
         self.problem = problem
 
@@ -73,6 +76,7 @@ class Client:
         self._timeout = timeout
         self._ssl_context = ssl_context
         self._receipts = Receipts()
+        self._unstored = {}  # By run, what its upload would have raised.
 
     def put_suite(self, name, toml):
         """Stores a suite, given as text or as a Path. Fails if the name has other questions.
@@ -93,31 +97,28 @@ class Client:
         """Stores a folder or tar of logs as a run. Returns once the cluster has it safely, and has validated it.
 
         wait: if false, it returns once the run is safe. A rejection is then raised by `report`, and fails the batch.
+        However an upload fails, its batch gets a rejection. Without `wait` the call then only warns, so that a night goes on.
         tags: a dict of strings, which win over those of the manifest.
         ignore: patterns of files in a folder that hold no logs, as --ignore takes them.
         What is odd about a repeated upload, which the run's reports don't show, comes as a UserWarning.
         """
-        globs = [ignore] if isinstance(ignore, str) else list(ignore)
-        if globs and Path(logs).is_file():
-            raise ValueError(f"{logs} is sent as it is: ignore is for a folder")
-        pairs = [f"{key}={value}" for key, value in (tags or {}).items()]
-        url = _url("runs", run, suite=suite, batch=batch, origin=_origin(Path(logs)) if batch else None, tag=pairs)
-        with tempfile.TemporaryDirectory() as scratch:
-            archive = Path(logs)
-            try:
-                if archive.is_dir():
-                    archive = Path(scratch, "run.tar")
-                    pack(Path(logs), archive, globs)
-                archive.open("rb").close()
-            except OSError:
-                self._tell_batch(batch, url)
+        origin = _origin(Path(logs)) if batch else None
+        try:
+            pairs = [f"{key}={value}" for key, value in (tags or {}).items()]
+            answer = self._send_run(_url("runs", run, suite=suite, batch=batch, origin=origin, tag=pairs), Path(logs), ignore)
+        except Exception as failure:
+            if batch is None:
                 raise
-            try:
-                answer = self._call("PUT", url, archive, "application/x-tar")
-            except ClusterError as error:
-                if error.status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:  # A proxy's refusal, which no node has seen.
-                    self._tell_batch(batch, url)
+            if isinstance(failure, ClusterError) and failure._by_a_node and failure.status < 500:  # A node tells the batch itself.
+                is_rejected = "rejected" in failure.problem
+            else:
+                is_rejected = self._tell_batch(_url("runs", run, suite=suite, batch=batch, origin=origin))
+            if wait or not is_rejected:
                 raise
+            self._unstored[run] = failure
+            warnings.warn(f"{run} is rejected: {failure}", stacklevel=2)
+            return
+        self._unstored.pop(run, None)
         if wait and "sha256" in (answer or {}):  # Only a 202 has that.
             self._await_validation(run, answer["sha256"])
         for warning in (answer or {}).get("warnings", ()):
@@ -130,6 +131,8 @@ class Client:
 
     def report(self, run, suite, *, wait=True):
         """Returns a check's report; with `wait`, once no verdict in it is running."""
+        if run in self._unstored:
+            raise self._unstored[run]
         url = _url("runs", run, "checks", suite, wait=_WAIT_SECONDS if wait else None)
         deadline = time.monotonic() + self._timeout
         return self._poll(self._call("GET", url), url, deadline, lambda it: it["verdicts"] if wait else [])
@@ -219,11 +222,24 @@ class Client:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{run} is stored, and still not validated after {self._timeout} s")
 
-    def _tell_batch(self, batch: "str | None", url: str) -> None:
-        """It gets something to reject instead of the run, lest it pass without that."""
-        if batch is not None:
-            with contextlib.suppress(ClusterError, TimeoutError):
-                self._call("PUT", url, b"These logs could not be packed.\n", "application/x-tar")
+    def _send_run(self, url: str, logs: Path, ignore: "str | Iterable[str]") -> "dict | None":
+        globs = [ignore] if isinstance(ignore, str) else list(ignore)
+        if not logs.is_dir():
+            if globs and logs.is_file():
+                raise ValueError(f"{logs} is sent as it is: ignore is for a folder")
+            logs.open("rb").close()
+            return self._call("PUT", url, logs, "application/x-tar")
+        with tempfile.TemporaryDirectory() as scratch:
+            pack(logs, Path(scratch, "run.tar"), globs)
+            return self._call("PUT", url, Path(scratch, "run.tar"), "application/x-tar")
+
+    def _tell_batch(self, url: str) -> bool:
+        """It gets something to reject instead of the run, lest it pass without that. Returns whether it has."""
+        try:
+            self._exchange("PUT", url, b"These logs could not be packed.\n", "application/x-tar", seconds=_SECONDS_TO_TELL)
+        except (ClusterError, TimeoutError) as answer:
+            return isinstance(answer, ClusterError) and "rejected" in answer.problem
+        return False
 
     def _store_suite(self, method, toml, *path):
         return self._call(method, _url("suites", *path), _self_contained(toml), "application/toml")["suite"]
@@ -238,9 +254,9 @@ class Client:
     def _call(self, method, url, body=b"", content_type="application/json"):
         return self._exchange(method, url, body, content_type)[0]
 
-    def _exchange(self, method, url, body, content_type, into=None):
+    def _exchange(self, method, url, body, content_type, into=None, seconds=math.inf):
         """Returns the answer and its Location. With `into`, the answer is written to that file."""
-        deadline = time.monotonic() + self._timeout
+        deadline = time.monotonic() + min(self._timeout, seconds)
         silence, patience = _SILENCE_SECONDS, _SOCKET_TIMEOUT_SECONDS
         is_upload, tried = isinstance(body, Path), []
         waits = list(_UPLOAD_WAITS) if is_upload and len(self._servers) > 1 else []
@@ -255,7 +271,7 @@ class Client:
                     error.close()
                     del waits[0]
                     continue
-                failure = ClusterError(error.code, _problem(error))
+                failure = ClusterError(error.code, _problem(error), "Cutcheck-Api" in error.headers)
                 if error.code not in _RETRIED_STATUSES:
                     raise failure from None
                 asked = error.headers.get("Retry-After", "")

@@ -10,7 +10,7 @@ from typing import Iterator
 
 from .column_file import tape_of, with_its_tape
 
-_MEANT_AS_A_LOG = re.compile(r"\.(jsonl|ndjson|ldjson)|\.cut(|\.zst|\.tape)\Z|^manifest\.json(\.|$)", re.IGNORECASE)
+_MEANT_AS_A_LOG = re.compile(r"\.(jsonl|ndjson|ldjson)|\.cut(?![a-z])|^manifest\.json(\.|$)", re.IGNORECASE)
 _NEVER_IGNORED = re.compile(r"(\.jsonl(|\.zst|\.gz|\.lacks-an-event)|\.cut(|\.zst|\.tape)|^manifest\.json)\Z")
 
 

@@ -102,6 +102,26 @@ def test_a_file_that_may_hold_a_log_needs_a_manifest_or_a_pattern_unless_the_run
         client.upload("bare", run.folder)
 
 
+def test_a_night_goes_on_past_runs_that_are_rejected_at_once(nodes, tmp_path):
+    client = Client([node["url"] for node in nodes])
+    client.put_suite("s", "[led]\nquery = 'possibly any(p.leader for p in procs)'")
+    for name in "marked", "dangling", "gzipped", "sound":
+        with RunLog(tmp_path / name) as run:
+            run.process("a").set(leader=False, name=name)
+    (tmp_path / "marked/a.jsonl.lacks-an-event").touch()
+    (tmp_path / "dangling/b could not be started.jsonl").symlink_to("nowhere")
+    (tmp_path / "gzipped/b.cut.gz").write_bytes(bytes(9))
+    for name, raised in ("marked", ClusterError), ("dangling", OSError):
+        with pytest.warns(UserWarning, match=f"{name} is rejected"):
+            client.upload(name, tmp_path / name, suite="s", batch="night", wait=False)
+        with pytest.raises(raised):
+            client.report(name, "s")
+    for name in "gzipped", "sound":
+        client.upload(name, tmp_path / name, suite="s", batch="night", wait=False)
+    assert "b.cut.gz" in client.report("gzipped", "s")["warnings"][0]
+    assert client.gate("night", "s")["digest"]["gate"]["exit"] == 2
+
+
 def test_a_log_that_was_never_closed_is_uploaded_with_the_events_on_its_tape(nodes, tmp_path):
     RunLog(tmp_path / "run").process("a").set(leader=True)
     client = Client([node["url"] for node in nodes])
@@ -168,25 +188,38 @@ def test_a_link_is_its_target_under_any_name_and_a_reused_folder_is_another_run(
     assert [it["run"] for it in client.batch_summary("linked", "linked")["rejected"]] == ["linked-3+twice"]
 
 
-def test_a_batch_hears_of_a_run_that_a_proxy_finds_too_large(tmp_path):
+@pytest.mark.parametrize("wait", [True, False])
+@pytest.mark.parametrize("fault", [400, 401, 403, 404, 409, 413, 414, 422, 431, 500, 503, OSError, MemoryError, RecursionError, ValueError])
+def test_a_batch_hears_of_a_run_whatever_a_proxy_answers_or_packing_raises(tmp_path, monkeypatch, fault, wait):
     passed_on = []
 
     class Proxy(http.server.BaseHTTPRequestHandler):
-        def do_GET(self, status=200):
+        def do_GET(self, status=200, body=b'{"position": "1"}'):
             self.send_response(status)
             self.end_headers()
-            self.wfile.write(b'{"position": "1"}')
+            self.wfile.write(body)
 
         def do_PUT(self):
             is_small = len(self.rfile.read(int(self.headers["Content-Length"]))) < 1000
             if is_small:
                 passed_on.append(self.path.partition("&")[0])
-            self.do_GET(422 if is_small else 413)
+            self.do_GET(*((422, b'{"rejected": []}') if is_small else (fault,)))
+
+    def fail(*_):
+        raise fault
+
+    if not isinstance(fault, int):
+        monkeypatch.setattr("cutcheck.client.pack", fail)
+    raised = TimeoutError if fault == 503 else ClusterError if isinstance(fault, int) else fault
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        with pytest.raises(ClusterError, match="413"):
-            Client(f"http://127.0.0.1:{proxy.server_port}").upload("r", tmp_path, batch="b")
+        threading.Thread(target=proxy.serve_forever, args=[0.01], daemon=True).start()
+        client = Client(f"http://127.0.0.1:{proxy.server_port}", timeout=0.5)
+        if not wait:
+            with pytest.warns(UserWarning, match="r is rejected"):
+                client.upload("r", tmp_path, batch="b", wait=False)
+        with pytest.raises(raised, match=str(fault) if isinstance(fault, int) else None):
+            client.upload("r", tmp_path, batch="b") if wait else client.report("r", "s")
         proxy.shutdown()
     assert passed_on == ["/v1/runs/r?batch=b"]
 

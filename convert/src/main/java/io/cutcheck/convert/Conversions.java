@@ -46,9 +46,18 @@ public final class Conversions {
     return converted;
   }
 
-  /** The run with compressed column logs, or as it is unless that gets the very same report. */
+  /**
+   * The run with compressed column logs, or as it is unless that fits the heap and gets the very
+   * same report.
+   */
   public static RunSource forUpload(RunSource run, int threads) throws IOException {
-    return ToColumns.forUpload(run, WIDE, threads, LibraryEncoder::new).orElse(run);
+    Runtime machine = Runtime.getRuntime();
+    // Each core may be converting a run, and a buffer that grows takes three times its content.
+    return forUpload(run, threads, machine.maxMemory() / 6 / machine.availableProcessors());
+  }
+
+  static RunSource forUpload(RunSource run, int threads, long mostBytes) throws IOException {
+    return ToColumns.forUpload(run, WIDE, threads, mostBytes, LibraryEncoder::new).orElse(run);
   }
 
   /** As {@link SameEvents#in}. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,15 @@ class ConversionsTest {
 
   private static List<Problem> problemsOf(RunSource run) {
     return assertThrows(RejectedRun.class, () -> Traces.read(run)).problems();
+  }
+
+  @Test
+  void aRunWhoseColumnsWouldFillTheHeapIsSentAsJson() throws Exception {
+    String line = "{\"meta\":\"" + "x".repeat(1000) + "\"}\n";
+    RunSource json = RunSource.ofLogs("run", Map.of("a.jsonl", line.repeat(9000)));
+
+    assertThat(Conversions.forUpload(json, 1, 1 << 20)).isSameAs(json);
+    assertThat(Conversions.forUpload(json, 1, 1 << 24)).isNotSameAs(json);
   }
 
   @Test

@@ -17,12 +17,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.apache.commons.codec.binary.Base32;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
@@ -116,6 +119,17 @@ class OtherFilesTest {
         arguments("seed-2.tar", tar(Map.of("a.jsonl", bytes("{\"set\":{}}")))),
         arguments("cut.zst", Arrays.copyOf(compressed("zstd", host), 40)),
         arguments("cut.tar", Arrays.copyOf(tar(Map.of("core", new byte[9000])), 2000)),
+        arguments("b.b64", Base64.getMimeEncoder().encode(LOG)),
+        arguments("b.url", Base64.getUrlEncoder().encode(compressed("gz", host))),
+        arguments("b.long", Base64.getMimeEncoder().encode(bytes(TEXT.repeat(9000)))),
+        arguments("b.hex", bytes(HexFormat.of().formatHex(LOG) + "\n")),
+        arguments("b.b32", new Base32().encode(LOG)),
+        arguments("b.xxd", bytes("00000000: 7b22 696e 6974 223a 7b22 7822 3a30 7d7d")),
+        arguments("b.uu", bytes("begin 644 b.jsonl\n")),
+        arguments("b.log.asc", bytes("-----BEGIN PGP MESSAGE-----\n\njA0ECQMC\n")),
+        arguments("b.tgz", new byte[0]),
+        arguments("b.log.gz", new byte[0]),
+        arguments("b.zip", bytes("404 Not Found")),
         arguments("b.7z", "7z\u00bc\u00af\u0027\u001c".getBytes(ISO_8859_1)));
   }
 
@@ -125,6 +139,10 @@ class OtherFilesTest {
         arguments("config.json", bytes("{\"mode\":\"set\",\"reset\":1,\"sets\":2}")),
         arguments("suite.toml", bytes("[init]\nquery = 'possibly label(p) == \"send\"'\n")),
         arguments("notes.txt", bytes("\ufeff" + "caf\u00e9 \ud83d\ude00\r\n".repeat(9000))),
+        arguments("commit", bytes("54ea55972f0c4ad1b6e3a9c07d5e8f1234567890\n")),
+        arguments("status", bytes("all tests passed\n")),
+        arguments("ca.pem", bytes("-----BEGIN CERTIFICATE-----\nMIIBszCCAVmgAwIBAgIU\n")),
+        arguments("hair.cutting", bytes("short")),
         arguments("empty", new byte[0]),
         arguments(".DS_Store", new byte[9]),
         arguments("sub/._notes", new byte[9]),
@@ -163,11 +181,22 @@ class OtherFilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b.cut.gz", "b.cut.1", "b.cut-20270110", "b.CUT", "old/b.cut~"})
+  void aColumnLogUnderAnotherEndingEarnsAWarningBesideAManifest(String name) throws Exception {
+    byte[] manifest = bytes("{\"processes\":{\"a\":1}}");
+    for (RunSource run :
+        everyFormOfARunWith(Map.of(name, new byte[9], "manifest.json", manifest))) {
+      assertThat(Traces.read(run).warnings()).singleElement().asString().contains(name);
+    }
+  }
+
   @Test
   void aKeyIsFoundWhereverItLies() throws Exception {
     for (int before = (1 << 13) - 9; before < 1 << 16; before += before % 8192 == 0 ? 8183 : 1) {
       byte[] text = bytes(".".repeat(before) + "\"recv\" :");
-      assertThat(OtherFiles.evidenceIn(new ByteArrayInputStream(text))).contains("\"recv\":");
+      assertThat(OtherFiles.evidenceIn("notes", new ByteArrayInputStream(text)))
+          .contains("\"recv\":");
     }
   }
 

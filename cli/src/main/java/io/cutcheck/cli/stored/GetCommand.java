@@ -6,6 +6,7 @@ import io.cutcheck.cli.options.ClientCommand;
 import io.cutcheck.cli.options.LimitOptions;
 import io.cutcheck.cli.options.OutputFolder;
 import io.cutcheck.cluster.client.ClusterClient;
+import io.cutcheck.convert.Conversions;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Traces;
@@ -48,8 +49,9 @@ public final class GetCommand extends ClientCommand {
             ".tar");
     try {
       cluster.downloadLogs(run, tar);
-      for (String warning :
-          Traces.writeLogs(RunSource.of(run, tar).asAccepted(), limits.limits(), folder)) {
+      RunSource stored = RunSource.of(run, tar).asAccepted();
+      RunSource asSubmitted = Conversions.beforeUpload(stored, limits.limits()).orElse(stored);
+      for (String warning : Traces.writeLogs(asSubmitted, limits.limits(), folder)) {
         err().println(TextFormat.printable("cutcheck: warning: " + warning));
       }
     } catch (RejectedRun rejected) {

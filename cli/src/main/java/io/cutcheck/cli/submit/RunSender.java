@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -31,7 +32,7 @@ final class RunSender implements AutoCloseable {
   private static final int MOST_CALLS_OF_MANY = 16;
 
   private interface Sending {
-    void run() throws IOException, InterruptedException;
+    void run() throws InterruptedException;
   }
 
   /** The run is null if the pattern matches nothing. */
@@ -132,7 +133,7 @@ final class RunSender implements AutoCloseable {
               && Files.isDirectory(run.path())
           ? TarOfRuns.bytes(run.logs().orElseThrow())
           : Long.MAX_VALUE;
-    } catch (IOException | RejectedRun e) {
+    } catch (IOException | RejectedRun | RuntimeException | Error e) {
       return Long.MAX_VALUE;
     }
   }
@@ -142,7 +143,7 @@ final class RunSender implements AutoCloseable {
         () -> {
           try {
             sending.run();
-          } catch (IOException | InterruptedException | RuntimeException | Error e) {
+          } catch (InterruptedException | RuntimeException | Error e) {
             some.forEach(run -> run.upload().completeExceptionally(e));
           }
         });
@@ -165,20 +166,38 @@ final class RunSender implements AutoCloseable {
 
   /**
    * A batch takes an upload for the repair of a rejected run of its name. These are different runs,
-   * so one that is rejected is sent again after the others.
+   * so one that is not stored is sent again after the others.
    */
-  private void sendNamesakes(List<Delivery> some) throws IOException, InterruptedException {
+  private void sendNamesakes(List<Delivery> some) throws InterruptedException {
     requireRunning();
-    var results = new LinkedHashMap<Delivery, NamedResult>();
+    var outcomes = new LinkedHashMap<Delivery, CompletableFuture<NamedResult>>();
     for (Delivery run : some) {
-      results.put(run, uploader.validated(upload(run)));
+      outcomes.put(run, validatedUpload(run));
     }
     for (Delivery run : some.subList(0, some.size() - 1)) {
-      if (results.get(run).result() instanceof UploadResult.Rejected) {
-        uploader.validated(upload(run));
+      CompletableFuture<NamedResult> first = outcomes.get(run);
+      if (first.isCompletedExceptionally()
+          || first.join().result() instanceof UploadResult.Rejected) {
+        CompletableFuture<NamedResult> second = validatedUpload(run);
+        outcomes.put(run, second.isCompletedExceptionally() ? second : first);
       }
     }
-    results.forEach((run, result) -> run.upload().complete(result));
+    outcomes.forEach(
+        (run, outcome) -> {
+          if (outcome.isCompletedExceptionally()) {
+            run.upload().completeExceptionally(outcome.exceptionNow());
+          } else {
+            run.upload().complete(outcome.join());
+          }
+        });
+  }
+
+  private CompletableFuture<NamedResult> validatedUpload(Delivery run) throws InterruptedException {
+    try {
+      return CompletableFuture.completedFuture(uploader.validated(upload(run)));
+    } catch (IOException | RuntimeException | Error e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private NamedResult upload(Delivery run) throws IOException, InterruptedException {
@@ -190,8 +209,7 @@ final class RunSender implements AutoCloseable {
     return uploader.upload(run.name(), run.path());
   }
 
-  private Map<String, NamedResult> sendTogether(List<Delivery> some)
-      throws IOException, InterruptedException {
+  private Map<String, NamedResult> sendTogether(List<Delivery> some) throws InterruptedException {
     callsOfMany.acquire();
     try {
       requireRunning();
@@ -207,7 +225,7 @@ final class RunSender implements AutoCloseable {
     requireRunning();
     try {
       run.upload().complete(upload(run));
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException | Error e) {
       run.upload().completeExceptionally(e);
     }
   }

@@ -4,6 +4,7 @@ import io.cutcheck.trace.Limits;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.files.AppleDouble;
 import io.cutcheck.trace.files.Archive;
+import io.cutcheck.trace.files.FileSignature;
 import io.cutcheck.trace.files.LogName;
 import io.cutcheck.trace.files.TarArchive;
 import java.io.IOException;

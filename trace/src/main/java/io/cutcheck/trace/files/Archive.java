@@ -22,12 +22,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /**
  * The files of a folder or a tar, readable in any order.
  *
  * @param entries those whose names {@link #matters matter}, in order of path
- * @param others the other files that have any content, in order of path
+ * @param others the other files, but for those that are {@link OtherFiles#isBlank blank}, in order
+ *     of path
  * @param tar the open file, or null if they are in none. In a tar the logs may lie one folder down
  */
 public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) implements Closeable {
@@ -44,6 +46,8 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
 
   /** The name's ending of the file that a logging library leaves beside a faulty log. */
   public static final String LACKS_AN_EVENT = ".jsonl.lacks-an-event";
+
+  private static final Pattern LIKE_COLUMNS = Pattern.compile("(?i)\\.cut(?![a-z])[^/]*\\z");
 
   /** That of a link equals its target's. */
   public interface Content {
@@ -84,7 +88,9 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
   public static Archive of(List<Entry> files, Closeable tar) {
     return new Archive(
         files.stream().filter(file -> matters(file.path)).toList(),
-        files.stream().filter(file -> !matters(file.path) && file.size > 0).toList(),
+        files.stream()
+            .filter(file -> !matters(file.path) && !OtherFiles.isBlank(file.path, file.size))
+            .toList(),
         tar);
   }
 
@@ -236,10 +242,10 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
 
   /** Whether the file is, or may have been meant as, a log or a manifest. */
   public static boolean matters(String path) {
-    return isJsonLike(path) || LogName.isColumnLog(path) || Tapes.isTape(path);
+    return isJsonLike(path) || LIKE_COLUMNS.matcher(path).find();
   }
 
-  /** A column log under a wrong name needs no such test, since it is no text. */
+  /** Whether its name is like that of a JSON log or a manifest. */
   public static boolean isJsonLike(String path) {
     String name = path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
     return name.contains(".jsonl")

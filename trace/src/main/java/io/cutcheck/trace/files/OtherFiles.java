@@ -1,5 +1,6 @@
 package io.cutcheck.trace.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutcheck.trace.BadLogException;
@@ -12,6 +13,7 @@ import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -19,8 +21,9 @@ import java.util.regex.Pattern;
 
 /**
  * The rule on the files beside a run's logs. Unless a manifest says which logs there are, each must
- * be UTF-8 text with no zero byte and no key of a log. Any other might be a log under a wrong name,
- * or hold some, and a verdict without it would be about a part of the run.
+ * be UTF-8 text with no zero byte and no key of a log, which encodes no log or archive and is not
+ * named as one. Any other might be a log under a wrong name, or hold some, and a verdict without it
+ * would be about a part of the run.
  */
 public final class OtherFiles {
   /** It may be escaped within a string, and have quotes, spacing or colours before its colon. */
@@ -37,6 +40,16 @@ public final class OtherFiles {
   private static final int CHUNK_CHARS = 1 << 14;
   private static final String NO_TEXT = "\0";
 
+  private static final String ENCODED = "-----BEGIN PGP MESSAGE";
+
+  /** Nothing but the file's name breaks the rule. */
+  private static final String BY_NAME = "";
+
+  private static final Pattern NAME_OF_AN_ARCHIVE =
+      Pattern.compile(
+          "(?i)\\.(tar|tgz|tzst|txz|tbz2?|zip|7z|rar|gz|zst|xz|bz2|lz4|br)"
+              + "(\\.(gpg|pgp|age|enc|asc|b64))?\\z");
+
   private static final Pattern ADDED_BY_THE_SYSTEM =
       Pattern.compile(
           "(?is)(^|/)((\\._[^/]*|\\.DS_Store|(eh)?thumbs\\.db|desktop\\.ini)\\z"
@@ -49,7 +62,14 @@ public final class OtherFiles {
    */
   record Breach(String path, String evidence) {
     String message() {
-      return (NO_TEXT.equals(evidence) ? "is not UTF-8 text" : "has " + evidence + " in it")
+      String fault =
+          switch (evidence) {
+            case NO_TEXT -> "is not UTF-8 text";
+            case ENCODED -> "is encoded or encrypted text";
+            case BY_NAME -> "is named like an archive";
+            default -> "has " + evidence + " in it";
+          };
+      return fault
           + ", so it may hold a log that would be left out: rename it to <process>.jsonl if it is"
           + " one, add a manifest.json that names the run's processes, or give --ignore GLOB";
     }
@@ -68,9 +88,23 @@ public final class OtherFiles {
     return ADDED_BY_THE_SYSTEM.matcher(path).find();
   }
 
+  /** Whether it is empty, and not by its name an archive that has lost what it held. */
+  public static boolean isBlank(String path, long size) {
+    return size == 0 && !NAME_OF_AN_ARCHIVE.matcher(path).find();
+  }
+
   /** A few characters that break the rule as this file does. Empty if it keeps the rule. */
-  public static Optional<String> evidenceIn(InputStream file) throws IOException {
-    return evidenceIn(file, () -> {});
+  public static Optional<String> evidenceIn(String path, InputStream file) throws IOException {
+    return evidenceIn(file, () -> {}).or(() -> evidenceInName(path));
+  }
+
+  private static Optional<String> evidenceInName(String path) {
+    return NAME_OF_AN_ARCHIVE.matcher(path).find() ? Optional.of(BY_NAME) : Optional.empty();
+  }
+
+  private static boolean mayHoldLogs(byte[] decoded) {
+    return KEY.matcher(new String(decoded, ISO_8859_1)).find()
+        || FileSignature.mayHoldLogs(() -> new ByteArrayInputStream(decoded));
   }
 
   private static Optional<String> evidenceIn(InputStream file, Runnable progressHook)
@@ -79,6 +113,7 @@ public final class OtherFiles {
     char[] chunk = new char[CHUNK_CHARS];
     String window = "";
     String key = null;
+    var start = new StringBuilder();
     try {
       // To the end even after a key, so that the answer does not depend on where the chunks end.
       for (int count = text.read(chunk); count >= 0; count = text.read(chunk)) {
@@ -86,6 +121,7 @@ public final class OtherFiles {
         window =
             window.substring(Math.max(0, window.length() - LONGEST_KEY_CHARS))
                 + String.valueOf(chunk, 0, count);
+        start.append(chunk, 0, Math.min(count, CHUNK_CHARS - start.length()));
         if (window.contains(NO_TEXT)) {
           return Optional.of(NO_TEXT);
         }
@@ -94,7 +130,9 @@ public final class OtherFiles {
           key = '"' + found.group(1) + "\":";
         }
       }
-      return Optional.ofNullable(key);
+      boolean isEncoded =
+          key == null && EncodedText.mayHold(start.toString(), OtherFiles::mayHoldLogs);
+      return Optional.ofNullable(isEncoded ? ENCODED : key);
     } catch (CharacterCodingException | BadLogException _) {
       return Optional.of(NO_TEXT);
     }
@@ -109,13 +147,17 @@ public final class OtherFiles {
     }
     // A link to a log is no other file, and many links to one file cost one reading.
     var known = new HashMap<Archive.Content, Optional<String>>();
+    var logs = new HashSet<Archive.Content>();
     for (Archive.Entry entry : run.entries()) {
       if (LogName.isLog(entry.name())) {
-        known.put(entry.content(), Optional.empty());
+        logs.add(entry.content());
       }
     }
     for (Archive.Entry file : files) {
-      if (breaches.size() == Problem.MOST || file.content() == null || isExempt(file.path())) {
+      if (breaches.size() == Problem.MOST
+          || file.content() == null
+          || isExempt(file.path())
+          || logs.contains(file.content())) {
         continue;
       }
       if (!known.containsKey(file.content())) {
@@ -123,7 +165,10 @@ public final class OtherFiles {
           known.put(file.content(), evidenceIn(in, progressHook));
         }
       }
-      known.get(file.content()).ifPresent(it -> breaches.add(new Breach(file.path(), it)));
+      known
+          .get(file.content())
+          .or(() -> evidenceInName(file.path()))
+          .ifPresent(it -> breaches.add(new Breach(file.path(), it)));
     }
     return breaches;
   }

@@ -185,7 +185,10 @@ public final class TarArchive {
     String path = normalise(header.getName());
     noteFolderLikeALog(header.isDirectory() ? path + "/" : path);
     if (header.isDirectory()
-        || size == 0 && !header.isLink() && !header.isSparse() && !Archive.matters(path)) {
+        || OtherFiles.isBlank(path, size)
+            && !header.isLink()
+            && !header.isSparse()
+            && !Archive.matters(path)) {
       return;
     }
     if (path.length() > MOST_PATH_CHARS) {

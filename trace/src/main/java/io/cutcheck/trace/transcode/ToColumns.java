@@ -9,13 +9,17 @@ import io.cutcheck.trace.files.Archive.Entry;
 import io.cutcheck.trace.files.LogName;
 import io.cutcheck.trace.files.RunFiles;
 import io.cutcheck.trace.files.TarWriter;
+import io.cutcheck.trace.partial.PartialTrace;
 import io.cutcheck.trace.reader.RunReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -29,6 +33,8 @@ public final class ToColumns {
   private final Supplier<ColumnEncoder> encoders;
   private final boolean isForUpload;
   private final Map<String, Entry> converted = new ConcurrentHashMap<>();
+  private final AtomicLong convertedBytes = new AtomicLong();
+  private final Queue<Transcriber> transcribers = new ConcurrentLinkedQueue<>();
   private volatile boolean keepsLines = true;
 
   private ToColumns(Supplier<ColumnEncoder> encoders, boolean isForUpload) {
@@ -49,13 +55,15 @@ public final class ToColumns {
 
   /**
    * A form of the run that is compressed, and gets the very same report, with its own files and
-   * lines. Empty unless all its logs are plain JSON, and that form exists and makes a smaller tar.
+   * lines. Empty unless all its logs are plain JSON, and that form exists, makes a smaller tar, and
+   * can be made with so many bytes of columns in memory.
    */
   public static Optional<RunSource> forUpload(
-      RunSource run, Limits limits, int threads, Supplier<ColumnEncoder> encoders)
+      RunSource run, Limits limits, int threads, long mostBytes, Supplier<ColumnEncoder> encoders)
       throws IOException {
     var conversion = new ToColumns(encoders, true);
-    try (var files = RunFiles.open(run, limits)) {
+    RunSource watched = run.withHeapCheck(() -> conversion.requireAtMost(mostBytes));
+    try (var files = RunFiles.open(watched, limits)) {
       if (!files.logs().stream().allMatch(log -> log.file().endsWith(LogName.JSON))) {
         return Optional.empty();
       }
@@ -65,21 +73,32 @@ public final class ToColumns {
       return isSmaller && conversion.keepsLines
           ? Optional.of(run.replacing(conversion::replace))
           : Optional.empty();
-    } catch (RejectedRun _) {
-      return Optional.empty(); // Its upload tells what is wrong.
+    } catch (RejectedRun | RuntimeException | OutOfMemoryError _) {
+      return Optional.empty(); // The JSON will do, and its upload tells if something is wrong.
     }
+  }
+
+  private void requireAtMost(long mostBytes) {
+    if (convertedBytes.get() + transcribers.stream().mapToLong(Transcriber::heldBytes).sum()
+        > mostBytes) {
+      throw new IllegalStateException("the columns would take too much of the heap");
+    }
+  }
+
+  private Transcriber newTranscriber(PartialTrace part) {
+    var transcriber = new Transcriber(part, encoders.get(), isForUpload, this::add);
+    transcribers.add(transcriber);
+    return transcriber;
   }
 
   private void transcribe(RunFiles files, Limits limits, int threads)
       throws IOException, RejectedRun {
     try {
-
-      new RunReader(
-              files, limits, part -> new Transcriber(part, encoders.get(), isForUpload, this::add))
-          .parse(threads);
-
+      new RunReader(files, limits, this::newTranscriber).parse(threads);
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } finally {
+      transcribers.clear();
     }
   }
 
@@ -88,6 +107,7 @@ public final class ToColumns {
     var name = new LogName(log.process(), true, compress ? Compression.ZSTD : Compression.NONE);
     byte[] bytes = compress ? Zstd.compress(transcript.columns(), LEVEL) : transcript.columns();
     converted.put(log.entry().path(), Entry.of(log.entry().folder() + name.file(), bytes));
+    convertedBytes.addAndGet(bytes.length);
     if (!transcript.keepsLines()) {
       keepsLines = false;
     }

@@ -88,6 +88,12 @@ public final class Transcriber implements LineSink {
   public void endLog(boolean hasEnd) {
     encoder.finish(hasEnd);
     results.accept(log, new Transcript(out.toByteArray(), keepsLines));
+    out.reset();
+  }
+
+  /** Those of the log that it is at. Any thread may ask. */
+  int heldBytes() {
+    return out.size();
   }
 
   private void forgetTexts() {

@@ -23,24 +23,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
  * Uploads runs whose names may recur from night to night. A run keeps its own name unless other
  * logs, outside this batch, have it. Then it is stored as {@code NAME@BATCH}. An upload is answered
  * once it is stored, so it may yet be rejected.
+ *
+ * <p>However an upload fails, its batch gets a rejection, unless the cluster is out of reach.
  */
 public record BatchUploader(ClusterClient cluster, UploadOptions options) {
   private static final String NO_TAR = "These logs could not be packed.\n";
+  private static final String ILLEGAL_NAME = "on a cluster, a name must match " + NameRule.RULE;
   private static final int ROUNDS = 3;
-
-  /** With these a proxy or the HTTP server refuses a call for its size, so no batch hears of it. */
-  private static final Set<Integer> NEVER_READ = Set.of(413, 414, 431);
 
   /** A node takes 8 KiB of headers. Beside very long tags, many origins don't fit. */
   private static final int LONGEST_PATH = 7000;
 
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
+
+  private interface Attempt {
+    NamedResult make() throws IOException, RejectedRun, InterruptedException;
+  }
 
   /** What became of an upload, and under which name. */
   public record NamedResult(String run, UploadResult result) {
@@ -70,14 +73,19 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   /** Uploads a folder or a tar. */
   public NamedResult upload(String run, Path logs) throws IOException, InterruptedException {
+    UploadOrigin origin = Origins.of(logs);
     if (options.batch() != null && Origins.isUnmatchedPattern(logs)) {
-      return unmatched(run, logs, Origins.of(logs));
+      return unmatched(run, logs, origin);
     }
-    try (PackedRun packed = pack(run, logs)) {
-      return send(run, packed.body(), null, Origins.of(logs));
-    } catch (RejectedRun e) {
-      return new NamedResult(run, UploadResult.rejected(run, e));
-    }
+    return settle(
+        run,
+        origin,
+        true,
+        () -> {
+          try (PackedRun packed = PackedRun.of(logs, options.ignored())) {
+            return send(run, packed.body(), null, origin);
+          }
+        });
   }
 
   /**
@@ -86,17 +94,22 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
    * wrong.
    */
   public Map<String, NamedResult> uploadTogether(SequencedMap<String, Path> folders)
-      throws IOException, InterruptedException {
-
+      throws InterruptedException {
     var results = new HashMap<String, NamedResult>();
-    List<RunSource> left = new ArrayList<>();
     try {
-      for (var folder : folders.entrySet()) {
-        RunSource run = RunSource.of(folder.getKey(), folder.getValue());
-        left.add(Conversions.forUpload(run.ignoring(options.ignored()), 1));
-      }
-    } catch (IOException unreadable) {
+      sendTogether(folders, results);
       return results;
+    } catch (IOException | RejectedRun | RuntimeException | Error _) {
+      return results;
+    }
+  }
+
+  private void sendTogether(SequencedMap<String, Path> folders, Map<String, NamedResult> results)
+      throws IOException, RejectedRun, InterruptedException {
+    List<RunSource> left = new ArrayList<>();
+    for (var folder : folders.entrySet()) {
+      RunSource run = RunSource.of(folder.getKey(), folder.getValue());
+      left.add(Conversions.forUpload(run.ignoring(options.ignored()), 1));
     }
     for (int round = 0; round < ROUNDS && !left.isEmpty(); round++) {
       Thread.sleep(BETWEEN_ROUNDS.multipliedBy(round));
@@ -113,11 +126,7 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
         break;
       }
       var tar = new ByteArrayOutputStream();
-      try {
-        TarOfRuns.write(left, tar);
-      } catch (IOException | RejectedRun unreadable) {
-        break;
-      }
+      TarOfRuns.write(left, tar);
       JsonNode answers = cluster.postRuns(path, ofByteArray(tar.toByteArray())).path("runs");
       if (answers.size() != left.size()) {
         throw new ClusterException(0, "the answer is not about the runs that were sent");
@@ -142,21 +151,38 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
       }
       left = again;
     }
-    return results;
   }
 
-  private PackedRun pack(String run, Path logs)
-      throws IOException, RejectedRun, InterruptedException {
+  /**
+   * Every run that is sent by itself passes here. A node tells the batch of what it refuses, and
+   * this does so for all else.
+   */
+  private NamedResult settle(String run, UploadOrigin origin, boolean isLocal, Attempt attempt)
+      throws IOException, InterruptedException {
     try {
-      return PackedRun.of(logs, options.ignored());
-    } catch (IOException | RejectedRun e) {
-      tellBatch(run, Origins.of(logs), e);
+      try {
+        return attempt.make();
+      } catch (IOException | RejectedRun | RuntimeException | Error e) {
+        if (!(e instanceof ClusterException answer && answer.isRefusalByANode())) {
+          tellBatch(run, origin, e);
+        }
+        throw e;
+      }
+    } catch (RejectedRun e) {
+      return new NamedResult(run, UploadResult.rejected(run, e));
+    } catch (ClusterException e) {
+      if (e.status() == 403 && isLocal) {
+        return malformed(run, e.getMessage());
+      }
+      if (e.status() == 400 && !NameRule.isValid(run)) {
+        return malformed(run, ILLEGAL_NAME);
+      }
       throw e;
     }
   }
 
   /** The batch gets something to reject instead of the run, lest it pass without that. */
-  private void tellBatch(String run, UploadOrigin origin, Exception why)
+  private void tellBatch(String run, UploadOrigin origin, Throwable why)
       throws InterruptedException {
     try {
       if (options.batch() != null) {
@@ -179,7 +205,8 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
 
   private NamedResult unmatched(String name, Object pattern, UploadOrigin folder)
       throws IOException, InterruptedException {
-    withoutTags().send(UploadOrigin.EVERY_RUN, noBody(), null, folder);
+    String every = UploadOrigin.EVERY_RUN;
+    settle(every, folder, true, () -> withoutTags().send(every, noBody(), null, folder));
     return malformed(name, "nothing matches " + pattern);
   }
 
@@ -196,7 +223,8 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
    */
   public NamedResult upload(S3Location logs, S3Location pattern)
       throws IOException, InterruptedException {
-    return send(logs.name(), noBody(), logs, Origins.of(logs, pattern));
+    UploadOrigin origin = Origins.of(logs, pattern);
+    return settle(logs.name(), origin, false, () -> send(logs.name(), noBody(), logs, origin));
   }
 
   /**
@@ -205,27 +233,12 @@ public record BatchUploader(ClusterClient cluster, UploadOptions options) {
    */
   private NamedResult send(String run, BodyPublisher tar, S3Location from, UploadOrigin origin)
       throws IOException, InterruptedException {
-    String message = "on a cluster, a name must match " + NameRule.RULE;
     QueryString parameters = options.parameters(true).add("from", from).add("origin", origin);
     if (from != null) {
       options.ignored().globs().forEach(glob -> parameters.add("ignore", glob));
     }
-    try {
-      NamedResult result = cluster.put(run, tar, parameters, options.batch(), true);
-      if (NameRule.isValid(run)) {
-        return result;
-      }
-    } catch (ClusterException e) {
-      if (NEVER_READ.contains(e.status())) {
-        tellBatch(run, origin, e);
-      }
-      if (e.status() == 403 && from == null) {
-        message = e.getMessage();
-      } else if (NameRule.isValid(run) || e.status() != 400) {
-        throw e;
-      }
-    }
-    return malformed(run, message);
+    NamedResult result = cluster.put(run, tar, parameters, options.batch(), true);
+    return NameRule.isValid(run) ? result : malformed(run, ILLEGAL_NAME);
   }
 
   private static NamedResult malformed(String run, String message) throws IOException {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.client.BatchUploader.NamedResult;
+import io.cutcheck.cluster.common.ApiHeaders;
 import io.cutcheck.cluster.common.S3Location;
 import io.cutcheck.trace.IgnoredFiles;
 import io.cutcheck.trace.RejectedRun;
@@ -152,10 +153,15 @@ public final class ClusterClient implements AutoCloseable {
     String path = runPath(run) + parameters.add("batch", batch);
     var response = early ? servers.sendEarly("PUT", path, tar) : servers.send("PUT", path, tar);
     int status = response.statusCode();
-    JsonNode body =
-        status == 409 || status == 422 ? JSON.readTree(response.body()) : json(response);
+    JsonNode body = status == 409 || status == 422 ? problem(response) : json(response);
     return NamedResult.of(
         body.path("run").asText(run), status, body, detail(response), sha256(response));
+  }
+
+  /** A gateway may use the statuses with which a node refuses logs. */
+  private static JsonNode problem(HttpResponse<byte[]> response) throws IOException {
+    JsonNode problem = JSON.readTree(response.body());
+    return isFromANode(response) || problem.has("rejected") ? problem : json(response);
   }
 
   /** Sends a tar of runs, which is answered before they are validated. */
@@ -286,9 +292,12 @@ public final class ClusterClient implements AutoCloseable {
     json(servers.send("DELETE", runPath(run), noBody()));
   }
 
-  /** Writes a tar of the run's logs to the file. */
+  /**
+   * Writes a tar of the run's logs as they are stored. Only that has a stated length, by which a
+   * cut shows.
+   */
   public void downloadLogs(String run, Path file) throws IOException, InterruptedException {
-    body(servers.download(runPath(run) + "/logs", file));
+    body(servers.download(runPath(run) + "/logs?stored=true", file));
   }
 
   /**
@@ -451,9 +460,13 @@ public final class ClusterClient implements AutoCloseable {
 
   private static byte[] body(HttpResponse<byte[]> response) throws IOException {
     if (response.statusCode() >= 300) {
-      throw new ClusterException(response.statusCode(), detail(response));
+      throw new ClusterException(response.statusCode(), detail(response), isFromANode(response));
     }
     return response.body();
+  }
+
+  private static boolean isFromANode(HttpResponse<?> response) {
+    return response.headers().firstValue(ApiHeaders.API).isPresent();
   }
 
   private static ObjectNode json(HttpResponse<byte[]> response) throws IOException {

@@ -9,14 +9,26 @@ public final class ClusterException extends IOException {
 
   private final int status;
 
+  private final boolean byANode;
+
   ClusterException(int status, String message) {
+    this(status, message, false);
+  }
+
+  ClusterException(int status, String message, boolean byANode) {
     super(message);
+    this.byANode = byANode;
     this.status = status;
   }
 
   /** The HTTP status of the last answer, or 0 if there was none. */
   public int status() {
     return status;
+  }
+
+  /** Whether a node has read the call and refused it, and not a gateway or the HTTP server. */
+  boolean isRefusalByANode() {
+    return byANode && isRefusal();
   }
 
   /** Whether the call itself was wrong, so that repeating it can't help. */

@@ -18,8 +18,8 @@ final class Origins {
 
   private Origins() {}
 
-  static UploadOrigin of(Path logs) throws IOException {
-    Path real = Files.exists(logs) ? logs.toRealPath() : logs.toFile().getCanonicalFile().toPath();
+  static UploadOrigin of(Path logs) {
+    Path real = realPathOf(logs);
     String folder = real.getParent() + "/";
     Path given = logs.toAbsolutePath().normalize();
     boolean isPartOfAFolder = isUnmatchedPattern(logs) && !logs.endsWith(UploadOrigin.EVERY_RUN);
@@ -28,6 +28,15 @@ final class Origins {
             folder + RunCopies.stemOf(String.valueOf(real.getFileName())),
             given.toString())
         .foundBy(MACHINE + (isPartOfAFolder ? given : given.getParent() + "/"));
+  }
+
+  /** A path that can't be resolved, such as a loop of links, must still reach its batch. */
+  private static Path realPathOf(Path logs) {
+    try {
+      return Files.exists(logs) ? logs.toRealPath() : logs.toFile().getCanonicalFile().toPath();
+    } catch (IOException _) {
+      return logs.toAbsolutePath().normalize();
+    }
   }
 
   /**

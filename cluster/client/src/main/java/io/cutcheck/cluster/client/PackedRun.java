@@ -83,7 +83,7 @@ record PackedRun(Path file, boolean temporary, long checksum) implements Closeab
         new BufferedOutputStream(
             new CheckedOutputStream(Files.newOutputStream(file), crc), 1 << 16)) {
       writer.write(out);
-    } catch (IOException | RejectedRun | RuntimeException e) {
+    } catch (IOException | RejectedRun | RuntimeException | Error e) {
       Files.deleteIfExists(file);
       throw e;
     }

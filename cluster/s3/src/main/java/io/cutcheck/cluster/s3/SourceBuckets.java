@@ -192,11 +192,12 @@ public final class SourceBuckets {
   private Optional<HashedFile> standIn(S3Bucket bucket, String name, S3Bucket.Listed listed)
       throws IOException {
     if (("/" + name).endsWith("/")
-        || Long.valueOf(0).equals(listed.bytes())
+        || listed.bytes() instanceof Long size && OtherFiles.isBlank(name, size)
         || OtherFiles.isExempt(name)) {
       return Optional.empty();
     }
-    try (Examined file = get(bucket, name, listed, in -> new Examined(OtherFiles.evidenceIn(in)))) {
+    try (Examined file =
+        get(bucket, name, listed, in -> new Examined(OtherFiles.evidenceIn(name, in)))) {
       if (file.evidence().isEmpty()) {
         return Optional.empty();
       }

@@ -1,9 +1,7 @@
-package io.cutcheck.trace.discovery;
+package io.cutcheck.trace.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.cutcheck.trace.files.Archive;
-import io.cutcheck.trace.files.OtherFiles;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,9 +15,9 @@ import org.apache.commons.compress.compressors.CompressorStreamFactory;
 
 /**
  * Tells by a file's first bytes whether it may have been meant as a run. It is for files that lie
- * among runs, beside reports and pictures; those within a run have the rule of {@link OtherFiles}.
+ * among runs, beside reports and pictures, and for what {@link EncodedText} has decoded.
  */
-final class FileSignature {
+public final class FileSignature {
   private static final int HEAD_BYTES = 1 << 16;
 
   /** As much as {@code xz -9} needs. */
@@ -32,10 +30,13 @@ final class FileSignature {
           ArchiveStreamFactory.SEVEN_Z,
           ArchiveStreamFactory.CPIO);
 
-  /** What the library does not know: rar, lzip, lzop, legacy LZ4, OpenSSL, age and OpenPGP. */
+  /**
+   * What the library does not know: a column log, rar, lzip, lzop, legacy LZ4, OpenSSL, age and
+   * OpenPGP.
+   */
   private static final Pattern FOREIGN_MAGIC =
       Pattern.compile(
-          "(?s)Rar!\\x1a|LZIP\\x01|\\x89LZO|\\x02\\x21\\x4c\\x18|Salted__|age-encryption\\.org/|-----BEGIN"
+          "(?s)\\x89CUT|Rar!\\x1a|LZIP\\x01|\\x89LZO|\\x02\\x21\\x4c\\x18|Salted__|age-encryption\\.org/|-----BEGIN"
               + " (AGE ENCRYPTED FILE|PGP MESSAGE)"
               + "|\\x8c\\x0d\\x04[\\x02-\\x0d]\\x03|(\\x84.|\\x85[\\x01-\\x04].)\\x03.{8}[\\x01\\x10\\x12]");
 
@@ -46,7 +47,7 @@ final class FileSignature {
   private FileSignature() {}
 
   /** Whether it is an archive or a log, compressed or not, or can't be shown to be neither. */
-  static boolean mayHoldLogs(Archive.Content file) {
+  public static boolean mayHoldLogs(Archive.Content file) {
     try (InputStream stored = new BufferedInputStream(file.open());
         InputStream plain = decompressed(stored)) {
       byte[] head = plain.readNBytes(HEAD_BYTES);
