@@ -18,6 +18,7 @@ void main(String[] arguments) throws IOException {
         case "open" -> log = ProcessLog.open(folder, text(words[1]), state()).useClock(() -> time);
         case "resume" ->
             log = ProcessLog.resume(folder, text(words[1]), state(), "x").useClock(() -> time);
+        case "ping" -> {}
         case "event" -> event();
         case "close" -> log.close();
         case "seal" -> RunLog.seal(folder);

@@ -39,7 +39,7 @@ def main(folder: str) -> None:
     for line in sys.stdin:
         command, *words = line.split()
         values = list(map(value, words))
-        if command not in ("open", "resume", "event", "close", "seal", "spin"):
+        if command not in ("open", "resume", "event", "close", "seal", "spin", "ping", "fork", "exit"):
             time = values[0] if command == "at" else time
             parts.append([command, *values])
             continue
@@ -56,7 +56,12 @@ def main(folder: str) -> None:
                 log.event(**event)
             elif command == "close":
                 log.close()
-            else:
+            elif command == "fork":
+                if child := os.fork():
+                    os.waitpid(child, 0)
+            elif command == "exit":
+                return
+            elif command == "seal":
                 seal(folder)
             print("ok", flush=True)
         except (OSError, TypeError, ValueError) as error:

@@ -161,3 +161,10 @@ def test_sealing_forgets_nothing_that_a_manifest_says(run, language):
     manifest.write_text('{ "tags": {"t": "\\"},", "u": 1},\n "processes": {"a": 5 , "lost": 0}, "skew": 1.00000000000000000001 }\n')
     run.play(language, ["seal"])
     assert json.loads(manifest.read_text(), parse_float=str) == {"tags": {"t": '"},', "u": 1}, "processes": {"a": 5, "b": 1, "lost": 0}, "skew": "1.00000000000000000001"}
+
+
+@pytest.mark.parametrize("language", ["go", "rust"])
+def test_a_map_may_be_emptied_though_it_never_gets_a_key(run, language):
+    state = [say("declare", "locks"), say("clear", "locks")]
+    run.play(language, [*state, say("resume", "a"), say("clear", "other"), "event", "close", *state, say("resume", "a"), "close", "seal"])
+    assert run.check("--strict").returncode == 0

@@ -80,7 +80,7 @@ def leave(run, log, tape):
 
 def test_what_a_killed_writer_or_sealer_was_appending_is_cut_off(run, language, killed):
     log, tape, whole = killed
-    torn = [log + b"\x20\0\0\0" + bytes(length) for length in (0, 9, 36)]
+    torn = [log + b"\x20\0\0\0" + bytes(length) for length in (0, 9, 35)]
     for left in *torn, whole[:len(log) + 1], whole[:-1], whole:
         leave(run, left, tape)
         assert sealed_length(run, language) == 3
@@ -89,10 +89,45 @@ def test_what_a_killed_writer_or_sealer_was_appending_is_cut_off(run, language, 
 
 def test_a_log_that_was_killed_while_it_started_has_no_event(run, language, killed):
     log, tape, _ = killed
-    for left in (b"", b""), (log[:12], tape[:8] + bytes(4088)):
+    for left in (b"", b""), (log[:12], tape[:8] + bytes(8)):
         leave(run, *left)
         assert sealed_length(run, language) == 0
         assert run.lines() == []
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_and_gets_its_initial_state_from_whoever_resumes_it(run, language, killed, is_sealed):
+    log, tape, _ = killed
+    leave(run, log[:12], tape[:8] + bytes(8))
+    run.play(language, ["seal"] * is_sealed + [say("set", "x", 100), say("resume", "a"), "close", "seal"])
+    assert run.lines() == [{"init": {"x": 100}}, {"end": 0}]
+
+
+def test_an_event_that_is_torn_on_the_tape_is_left_out(run, language, killed):
+    log, tape, _ = killed
+    for torn in tape[:-1], tape[:-9], tape[:-1] + b"\xff":
+        leave(run, log, torn)
+        assert sealed_length(run, language) == 2
+
+
+def test_a_tape_that_the_log_has_outgrown_hides_nothing(run, language, killed):
+    _, tape, _ = killed
+    run.play("go", [say("resume", "a"), *events(4, 5), "close"])
+    leave(run, (run.folder / "a.cut").read_bytes(), tape)
+    assert values_of(run.lines()) == [1, 2, 3, 4, 5]
+    run.assert_audited()
+    assert sealed_length(run, language) == 6
+
+
+def test_a_tape_of_4_0_is_read_whole_and_its_sealing_is_refused_with_the_way_out(run, language, killed):
+    log, _, whole = killed
+    tail = whole[len(log):]
+    leave(run, log, b"\x89CTP\r\n\0\1" + (len(log) << 24 | len(tail)).to_bytes(16, "little") + tail + bytes(99))
+    assert "cutcheck convert --to columns" in run.answers(language, ["seal"])[0]
+    assert values_of(run.lines()) == [1, 2, 3]
+    run.assert_audited()
+    assert run.cutcheck("convert", run.folder, "--to", "columns", "--out", run.scratch / "out").returncode == 0
+    assert (run.scratch / "out/a.cut").read_bytes() == whole
 
 
 def test_a_damaged_log_or_tape_is_refused_and_kept(run, language, killed):
@@ -101,9 +136,9 @@ def test_a_damaged_log_or_tape_is_refused_and_kept(run, language, killed):
     def flipped(data, at):
         return data[:at] + bytes([data[at] ^ 1]) + data[at + 1:]
 
-    stale = tape[:8] + bytes(len(tape) - 8)
-    damages = [(log[:-1], tape), (flipped(log, 20), tape), (whole, stale), (log, tape[:40]), (log, tape[:12])]
-    for damaged in damages + [(log, flipped(tape, at)) for at in (0, 8, 11, 24, 40)]:
+    damages = [(log[:21], tape), (flipped(log, 20), tape), (log, tape[:40]), (log, tape[:12])]
+    # The header, and then each part of the first event's record.
+    for damaged in damages + [(log, flipped(tape, at)) for at in (0, 8, 11, 54, 56, 60, 64, 70, len(tape) - 1)]:
         leave(run, *damaged)
         assert "damaged" in run.answers(language, ["seal"])[0]
         assert (run.folder / "a.cut").read_bytes() == damaged[0]

@@ -18,8 +18,6 @@ import (
 	"time"
 )
 
-const lacksAnEvent = ".jsonl.lacks-an-event"
-
 var processName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}$`)
 
 // A Log holds one process's events, in one order whichever goroutines log them. Killing the process
@@ -53,16 +51,17 @@ func start(folder, name string, state func(*Event), mayExist bool) (*Log, error)
 	log := &Log{stem: stem}
 	if !processName.MatchString(name) {
 		err = fmt.Errorf("%q is no process name: it must match %v", name, processName)
-		name = "a misnamed log"
+		stem = filepath.Join(folder, "a misnamed log")
 	} else if err == nil {
 		err = log.openFile(mayExist)
 	}
 	if err != nil {
-		// The caller may go on without the log. No process can have this name, so the run is rejected.
-		_ = os.WriteFile(filepath.Join(folder, name+" could not be started.jsonl"), nil, 0o666)
+		markUnstarted(stem) // The caller may go on without the log.
 		return nil, err
 	}
+	unmarkUnstarted(stem)
 	isNew := log.file.inFile.size == 0
+	log.file.block.isOfANewLog = isNew
 	log.event = Event{block: &log.file.block, idPrefix: name + "#"}
 	if !isNew {
 		log.event.idPrefix += fmt.Sprint(log.file.inFile.events+1, ".")
@@ -83,7 +82,7 @@ func start(folder, name string, state func(*Event), mayExist bool) (*Log, error)
 }
 
 func (log *Log) openFile(mayExist bool) (err error) {
-	if _, err := os.Lstat(log.stem + lacksAnEvent); err == nil {
+	if exists(log.stem + lacksAnEvent) {
 		return fmt.Errorf("%s.cut lacks an event", log.stem)
 	}
 	log.file, err = openTapedLog(log.stem+".cut", mayExist)
@@ -130,9 +129,7 @@ var errPanic = errors.New("a panic interrupted its description")
 
 func (log *Log) abandon(why error) {
 	log.failure = fmt.Errorf("%s.cut lacks an event: %w", log.stem, why)
-	if os.WriteFile(log.stem+lacksAnEvent, nil, 0o666) != nil {
-		_ = os.Rename(log.stem+".cut", log.stem+lacksAnEvent) // That may work on a full disk.
-	}
+	markIncomplete(log.stem + ".cut")
 }
 
 // Close ends the log. It fails if the log lacks an event.

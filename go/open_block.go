@@ -43,6 +43,7 @@ type openBlock struct {
 	fields, variables map[string]*column
 	used, touched     []*column // By the ended events, and by the one being described.
 	events, messages  int32     // Of the ended events.
+	isOfANewLog       bool      // Whether every event of the log has passed through this block.
 }
 
 func (b *openBlock) add(kind byte, name string, typ byte, it entry) error {
@@ -102,7 +103,7 @@ func insertByKind(columns []*column, c *column) []*column {
 }
 
 // mergePatches leaves the event that is being described with one entry for each key of a map.
-func (b *openBlock) mergePatches() error {
+func (b *openBlock) mergePatches(isInit bool) error {
 	for _, c := range b.touched {
 		if c.kind != kindMap || len(c.entries) == c.earlier+1 {
 			continue
@@ -127,6 +128,13 @@ func (b *openBlock) mergePatches() error {
 			}
 		}
 		c.entries = c.entries[:c.earlier+len(merged)]
+	}
+	// To empty a map that has no key only names it, which a run needs that never gives it one.
+	for _, c := range b.touched {
+		isEmpty := isInit || b.isOfANewLog && c.typ == untyped
+		if c.kind == kindMap && isEmpty && c.entries[c.earlier].form == opClear {
+			c.entries[c.earlier].form = opDeclare
+		}
 	}
 	return nil
 }

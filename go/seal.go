@@ -21,7 +21,7 @@ func Seal(folder string) error {
 	}
 	for _, file := range files {
 		path := filepath.Join(folder, file.Name())
-		if strings.HasSuffix(path, lacksAnEvent) || strings.HasSuffix(path, " started.jsonl") {
+		if strings.HasSuffix(path, lacksAnEvent) || strings.HasSuffix(path, unstarted) {
 			return fmt.Errorf("%s: this log lacks an event", path)
 		}
 		if strings.HasSuffix(path, ".jsonl") {
@@ -31,11 +31,14 @@ func Seal(folder string) error {
 	lengths := map[string]int64{}
 	for _, file := range files {
 		if name := file.Name(); strings.HasSuffix(name, ".cut") && name[0] != '.' {
-			walked, err := sealLog(filepath.Join(folder, name))
+			err := locked(filepath.Join(folder, name), func(log *os.File, size int64) error {
+				walked, err := sealLog(log, size)
+				lengths[strings.TrimSuffix(name, ".cut")] = walked.at.events
+				return err
+			})
 			if err != nil {
 				return err
 			}
-			lengths[strings.TrimSuffix(name, ".cut")] = walked.at.events
 		}
 	}
 	return writeManifest(folder, lengths)

@@ -4,11 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
 )
 
@@ -18,63 +15,39 @@ type walk struct {
 	flags      byte
 }
 
-// sealLog moves the events of a log's tape, if it has one, into the file.
-func sealLog(path string) (w walk, err error) {
-	tape, err := takeTape(path + ".tape")
-	if err != nil {
-		return w, err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return w, err
-	}
-	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return w, err
-	}
-	damaged := fmt.Errorf("%s is damaged or cut short, or its tape is damaged or missing", path)
-	ofFile, tail := size, []byte(nil)
-	if len(tape) > 0 {
-		if len(tape) < blocksAt || !bytes.HasPrefix(tape, []byte(tapeMagic)) {
-			return w, damaged
+// sealLog moves the events of a locked log's tape, if it has one, into the file.
+func sealLog(file *os.File, size int64) (w walk, err error) {
+	path := file.Name()
+	data, err := takeTape(path)
+	ofFile, tail, t := size, []byte(nil), tape{}
+	if err == nil && len(data) > 0 {
+		if t, err = parseTape(path, data); err == nil && (t.base < 0 || t.base > size) {
+			err = damaged(path)
 		}
-		commit := binary.LittleEndian.Uint64(tape[commitAt:])
-		if blocksAt+commit&0xFFFFFF > uint64(len(tape)) {
-			return w, damaged
+		if err == nil {
+			ofFile, tail, err = t.join(file, size)
 		}
-		ofFile, tail = int64(commit>>24), tape[blocksAt:blocksAt+commit&0xFFFFFF]
+	}
+	if err != nil {
+		return w, err
 	}
 	whole := io.MultiReader(io.NewSectionReader(file, 0, ofFile), bytes.NewReader(tail))
-	if !w.over(bufio.NewReader(whole), ofFile+int64(len(tail))) || !mayCut(file, ofFile, size, tail) {
-		return w, damaged
+	if !w.over(bufio.NewReader(whole), ofFile+int64(len(tail))) || w.at.events < t.events {
+		return w, damaged(path)
 	}
 	if w.at.size == 0 {
 		tail = new(tapedLog).encode(noEvent, 0, &w.at)
 	}
-	if err = file.Truncate(ofFile); err == nil {
+	if ofFile < size {
+		err = file.Truncate(ofFile)
+	}
+	if err == nil {
 		_, err = file.WriteAt(tail, ofFile)
 	}
 	if err == nil {
 		err = removeTape(path)
 	}
 	return w, err
-}
-
-func takeTape(path string) ([]byte, error) {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	if info, err := file.Stat(); err == nil && info.Size() >= blocksAt {
-		if _, err := file.WriteAt([]byte{1}, takenAt); err != nil {
-			return nil, err
-		}
-	}
-	return io.ReadAll(file)
 }
 
 // over says whether so many bytes are none, or a header and sound blocks of which the last is not open.
@@ -98,24 +71,12 @@ func (w *walk) over(in io.Reader, size int64) bool {
 		_, err = io.ReadFull(in, body)
 		checksum := crc32.Update(w.at.checksum, crc32.IEEETable, frame[:4])
 		checksum = crc32.Update(checksum, crc32.IEEETable, body)
-		_, skipped := binary.Uvarint(body[1:])
-		if err != nil || checksum != binary.LittleEndian.Uint32(frame[4:]) || skipped <= 0 {
+		events := eventsAfter(body)
+		if err != nil || checksum != binary.LittleEndian.Uint32(frame[4:]) || events < 0 {
 			return false
 		}
-		events, _ := binary.Uvarint(body[1+skipped:])
 		w.before, w.flags = w.at, body[0]
-		w.at = position{w.at.size + frameSize + length, w.at.events + int64(events), checksum}
+		w.at = position{w.at.size + frameSize + length, events, checksum}
 	}
 	return w.flags&flagOpen == 0
-}
-
-// mayCut holds for what a killed writer leaves, at most one block, and a killed sealer, some of the tape.
-func mayCut(file *os.File, place, size int64, tail []byte) bool {
-	if place == 0 {
-		place = int64(len(fileHeader))
-	}
-	excess := make([]byte, len(tail)+frameSize)
-	count, _ := file.ReadAt(excess, place)
-	return size-place <= frameSize+int64(binary.LittleEndian.Uint32(excess)) ||
-		size-place == int64(count) && bytes.HasPrefix(tail, excess[:count])
 }

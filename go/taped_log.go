@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
+	"io"
 	"os"
-	"sync/atomic"
-	"syscall"
-	"unsafe"
 )
 
 const (
@@ -18,9 +15,7 @@ const (
 
 	flagInit, flagEnd, flagOpen = 1, 2, 4
 
-	tapeMagic                   = "\x89CTP\r\n\x00\x01"
-	commitAt, takenAt, blocksAt = 8, 16, 24
-	tapeSize                    = 256 << 10
+	emptyLogSize = 22 // A header, and a block with nothing in it.
 )
 
 // A position is a place between two blocks.
@@ -29,163 +24,170 @@ type position struct {
 	checksum     uint32
 }
 
-// A tapedLog puts each event on the tape at once, and in the file when the tape is full.
+// A tapedLog puts each event on the tape at once, and in the file when the tape is full. It changes
+// the file only under its lock, and only while there is a tape that tells where that may be torn.
 type tapedLog struct {
 	path           string
-	file           *os.File
-	tape           []byte
+	tape           *os.File // Or nil, if the file is whole.
+	tapeSize       int64
 	inFile, onTape position
 	block          openBlock
 	encoder        encoder
-	buffer         []byte
+	buffer, record []byte
 }
+
+var errTaken = errors.New("it was sealed or resumed while it was being written")
 
 func openTapedLog(path string, mayExist bool) (*tapedLog, error) {
-	flags := os.O_RDWR | os.O_CREATE
-	if !mayExist {
-		flags |= os.O_EXCL
+	if !exists(path) || !mayExist {
+		// Closing a file that exists would give up a lock that this program holds on it.
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil && !(mayExist && os.IsExist(err)) {
+			return nil, err
+		}
 	}
-	file, err := os.OpenFile(path, flags, 0o666)
-	if err != nil {
-		return nil, err
-	}
-	t := &tapedLog{path: path, file: file}
-	if err = t.findEnd(); err == nil {
-		err = t.startTape()
-	}
-	if err != nil {
-		t.release()
-		return nil, err
-	}
-	return t, nil
+	t := &tapedLog{path: path}
+	return t, locked(path, func(file *os.File, size int64) error {
+		if size == 0 && !mayExist { // Any tape is that of a log which was deleted.
+			if _, err := takeTape(path); err != nil {
+				return err
+			}
+			return removeTape(path)
+		}
+		return t.findEnd(file, size)
+	})
 }
 
-// findEnd seals what an earlier life of the process has written, and removes its end.
-func (t *tapedLog) findEnd() error {
-	if info, err := t.file.Stat(); err != nil || info.Size() == 0 {
+// findEnd seals what an earlier life of the process has written, and removes its end. One that was
+// killed before its initial state was whole leaves the log to start anew.
+func (t *tapedLog) findEnd(file *os.File, size int64) error {
+	walked, err := sealLog(file, size)
+	switch {
+	case err != nil:
 		return err
-	}
-	walked, err := sealLog(t.path)
-	t.inFile = walked.at
-	if err != nil || walked.flags&flagEnd == 0 {
-		return err
-	}
-	if walked.flags != flagEnd || walked.before.events != walked.at.events {
+	case walked.at.size == emptyLogSize && walked.at.events == 0 && walked.flags == 0:
+	case walked.flags&flagEnd == 0:
+		t.inFile = walked.at
+		return nil
+	case walked.flags != flagEnd || walked.before.events != walked.at.events:
 		return fmt.Errorf("%s was not written by one of these libraries", t.path)
+	default:
+		t.inFile = walked.before
 	}
-	t.inFile = walked.before
-	return t.file.Truncate(t.inFile.size)
-}
-
-func (t *tapedLog) startTape() error {
-	if order := uint16(1); *(*byte)(unsafe.Pointer(&order)) != 1 {
-		return errors.New("a tape needs a little-endian machine")
-	}
-	content := make([]byte, tapeSize)
-	binary.LittleEndian.PutUint64(content[copy(content, tapeMagic):], uint64(t.inFile.size)<<24)
-	if err := removeTape(t.path); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(t.path+".tape", os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if _, err = file.Write(content); err == nil {
-		const access = syscall.PROT_READ | syscall.PROT_WRITE
-		t.tape, err = syscall.Mmap(int(file.Fd()), 0, tapeSize, access, syscall.MAP_SHARED)
-	}
-	return err
-}
-
-func removeTape(log string) error {
-	if err := os.Remove(log + ".tape"); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return file.Truncate(t.inFile.size)
 }
 
 func (t *tapedLog) endInit() error {
-	if err := t.block.mergePatches(); err != nil {
+	if err := t.block.mergePatches(true); err != nil {
 		return err
 	}
 	return t.appendAlone(initialState, flagInit)
 }
 
 func (t *tapedLog) endEvent() error {
-	if err := t.block.mergePatches(); err != nil {
+	if err := t.block.mergePatches(false); err != nil {
 		return err
 	}
-	if t.isTaken() {
-		return errTaken
-	}
-	committed := t.inFile
-	if t.block.events == 0 {
-		if err := t.append(noEvent, flagOpen); err != nil {
+	if t.tape == nil {
+		if err := t.owning(t.startTape); err != nil {
 			return err
 		}
-		t.onTape = t.inFile
 	}
-	used := t.onTape.size - t.inFile.size
-	block := t.encode(lastEvent, 0, &t.onTape)
-	if blocksAt+used+int64(len(block)) > tapeSize {
-		if t.block.events == 0 {
-			t.inFile = committed // Overwrites the open block: a kill may leave just one uncommitted.
-		} else if err := t.flush(); err != nil {
-			return err
-		}
+	t.record = appendRecord(t.record[:0], t.encode(lastEvent, 0, &t.onTape))
+	if t.tapeSize+int64(len(t.record)) > tapeSize {
 		return t.appendAlone(lastEvent, 0)
 	}
-	copy(t.tape[blocksAt+used:], block)
+	if _, err := t.tape.Write(t.record); err != nil {
+		return err
+	}
+	t.tapeSize += int64(len(t.record))
 	t.block.endEvent()
-	return t.commit(used + int64(len(block)))
+	return t.requireOwnTape()
 }
 
-var errTaken = errors.New("it was sealed or resumed while it was being written")
-
-// flush moves the ended events from the tape to the file.
-func (t *tapedLog) flush() error {
-	if err := t.append(endedEvents, 0); err != nil {
-		return err
-	}
-	return t.commit(0)
-}
-
-func (t *tapedLog) appendAlone(p part, flags byte) error {
-	if err := t.append(p, flags); err != nil {
-		return err
-	}
-	t.block.clear()
-	return t.commit(0)
-}
-
-// end leaves alone a log that another has sealed or resumed.
-func (t *tapedLog) end() (err error) {
-	if t.isTaken() {
-		return nil
-	}
-	if t.block.events > 0 {
-		err = t.flush()
-	}
-	if err == nil {
-		err = t.append(noEvent, flagEnd)
-	}
-	if err == nil {
-		err = removeTape(t.path)
+// requireOwnTape succeeds only if whoever seals the log will see all that is on the tape.
+func (t *tapedLog) requireOwnTape() error {
+	size, err := t.tape.Seek(0, io.SeekEnd)
+	if err == nil && size != t.tapeSize {
+		return errTaken
 	}
 	return err
 }
 
+// owning calls the function under the lock, if the log is as this writer has left it.
+func (t *tapedLog) owning(change func(*os.File) error) error {
+	return locked(t.path, func(file *os.File, size int64) error {
+		if size != t.inFile.size || exists(t.path+".tape") != (t.tape != nil) {
+			return errTaken
+		}
+		if t.tape != nil {
+			if err := t.requireOwnTape(); err != nil {
+				return err
+			}
+		}
+		return change(file)
+	})
+}
+
+func (t *tapedLog) startTape(file *os.File) (err error) {
+	t.onTape = t.inFile
+	records := appendRecord(nil, t.encode(noEvent, flagOpen, &t.onTape))
+	records = appendRecord(records, t.encode(noEvent, 0, &t.onTape))
+	if t.tape, err = createTape(t.path, t.inFile.size, records); err != nil {
+		return err
+	}
+	t.tapeSize = tapeHeaderSize + int64(len(records))
+	return t.append(file, noEvent, flagOpen)
+}
+
+// appendAlone moves the tape's events to the file, and adds a block after them.
+func (t *tapedLog) appendAlone(p part, flags byte) error {
+	return t.owning(func(file *os.File) (err error) {
+		if t.tape != nil {
+			if err = t.append(file, endedEvents, 0); err == nil {
+				err = t.dropTape()
+			}
+		}
+		if err == nil {
+			t.tape, err = createTape(t.path, t.inFile.size, nil)
+		}
+		if err == nil {
+			err = t.append(file, p, flags)
+		}
+		if err != nil {
+			return err
+		}
+		t.block.clear()
+		return t.dropTape()
+	})
+}
+
+func (t *tapedLog) dropTape() error {
+	t.release()
+	return removeTape(t.path)
+}
+
+// end leaves alone a log that another has sealed or resumed.
+func (t *tapedLog) end() error {
+	if err := t.appendAlone(noEvent, flagEnd); err != errTaken {
+		return err
+	}
+	return nil
+}
+
 func (t *tapedLog) release() {
-	_ = t.file.Close()
 	if t.tape != nil {
-		_ = syscall.Munmap(t.tape)
+		_ = t.tape.Close()
+		t.tape = nil
 	}
 }
 
-func (t *tapedLog) append(p part, flags byte) error {
+func (t *tapedLog) append(file *os.File, p part, flags byte) error {
 	at := t.inFile.size
-	_, err := t.file.WriteAt(t.encode(p, flags, &t.inFile), at)
+	_, err := file.WriteAt(t.encode(p, flags, &t.inFile), at)
 	return err
 }
 
@@ -215,16 +217,4 @@ func (t *tapedLog) encode(p part, flags byte, at *position) []byte {
 	*at = position{at.size + int64(len(data)), at.events + events, checksum}
 	t.buffer = data
 	return data
-}
-
-func (t *tapedLog) commit(tapeBytes int64) error {
-	atomic.StoreInt64((*int64)(unsafe.Pointer(&t.tape[commitAt])), t.inFile.size<<24|tapeBytes)
-	if t.isTaken() {
-		return errTaken
-	}
-	return nil
-}
-
-func (t *tapedLog) isTaken() bool {
-	return atomic.LoadInt64((*int64)(unsafe.Pointer(&t.tape[takenAt]))) != 0
 }

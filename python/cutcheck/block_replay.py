@@ -14,8 +14,9 @@ class Block:
         self._at = 0
         self._strings: list[str] = []
         self.flags = self._varint()
-        self._varint()
+        before = self._varint()
         self.events = self._varint()
+        self.events_after = before + self.events
 
     def changes(self) -> Iterator[Line]:
         """Its receipts and changes of state, as parts of lines. Those of one variable are in order."""

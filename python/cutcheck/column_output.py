@@ -2,26 +2,28 @@
 
 from __future__ import annotations
 
-import mmap
+import contextlib
+import io
 import os
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, BinaryIO, Iterator
 
-from . import column_file
+from . import column_file, log_lock, tape
 from .block_encoder import Line, encode
-from .column_file import END, INIT, NOTHING, OPEN, TAPE_HEADER, TAPE_MAGIC, Position, next_block, tape_of
+from .column_file import EMPTY_LOG, END, INIT, NOTHING, OPEN, Position, next_block
 from .event_encoder import encode_event
+from .log_files import Overtaken
+from .tape import TAKEN, record_of, tape_of
 
 _TAPE_SIZE = 256 << 10
-_COMMIT, _TAKEN = 1, 2  # Words of the tape.
-_APPENDING = 17  # A byte of the second. If a forked copy is killed while it is set, the others are behind.
 
 
 class ColumnOutput:
     """Each event goes to the tape at once, and with the others to the file when the tape is full.
 
+    The file changes only under its lock, and only while there is a tape that tells where it may be torn.
     A copy that is forked shares the tape, and one that is unpickled has none. Whichever finds that
-    the tape is not as it left it seals the log, reads what is new, and starts a tape of its own.
+    the log is not as it left it seals the log, reads what is new, and starts a tape of its own.
     """
 
     def __init__(self, path: Path) -> None:
@@ -29,128 +31,157 @@ class ColumnOutput:
         self.closed = False
         self._in_file = self._on_tape = Position()
         self._waiting: list[Line] = []
-        self._tape: mmap.mmap | bytearray = bytearray()
-        self._words = memoryview(b"")
-        self._commit = 0
+        self._tape: io.FileIO | None = None
+        self._tape_size = 0
 
     @property
     def size(self) -> int:
         return self._on_tape.size
 
+    def forget_deleted_log(self) -> None:
+        """For a file that has just been made. Any tape beside it is another log's."""
+        with log_lock.changing(self.path) as file:
+            if not file.seek(0, os.SEEK_END):
+                tape.take(self.path)
+                tape_of(self.path).unlink(missing_ok=True)
+
     def is_behind(self) -> bool:
-        return not self._words or self._words[_COMMIT] != self._commit or self._words[_TAKEN] != 0
+        if self._tape:
+            return self._tape.seek(0, os.SEEK_END) != self._tape_size
+        return self.path.stat().st_size != self._in_file.size or tape_of(self.path).exists()
 
-    def catch_up(self) -> Iterator[Line]:
-        """Yields what others have written as parts of lines, and perhaps some of its own again."""
+    def catch_up(self, reopen: bool = False) -> Iterator[Line]:
+        """Yields what others have written as parts of lines, and perhaps some of its own again. `reopen` removes an end."""
         self._drop_tape()
-        if self.size or self.path.stat().st_size:
-            column_file.seal(self.path, self._in_file)
-        self._on_tape = self._in_file
-        with self.path.open("rb") as file:
+        with log_lock.changing(self.path) as file:
+            end = column_file.seal(self.path, file, self._in_file)
+            if end.events < self._on_tape.events:
+                raise tape.DamagedLog(self.path)
+            size = end.size
             file.seek(self._in_file.size)
-            for block, self._on_tape in column_file.blocks(self.path, file, self._in_file, self.path.stat().st_size):
+            if not self._in_file.size and file.read(len(EMPTY_LOG) + 1) == EMPTY_LOG:
+                size = file.truncate(0)  # It was killed before its initial state was whole, so it starts anew.
+            self._on_tape = self._in_file
+            file.seek(self._in_file.size)
+            for block, at in column_file.blocks(self.path, file, self._in_file, size):
                 yield from block.changes()
-                yield {"seq": self._on_tape.events}
-                if block.flags & END:
-                    if block.flags != END or block.events:
-                        raise OSError(f"{self.path} was not written by one of these libraries")
-                    yield {"end": self._on_tape.events}
-                    return
-                self._in_file = self._on_tape
-        self._start_tape()
-
-    def remove_end(self) -> None:
-        os.truncate(self.path, self._in_file.size)
-        self._on_tape = self._in_file
-        self._start_tape()
+                yield {"seq": at.events}
+                if not block.flags & END:
+                    self._in_file = self._on_tape = at
+                elif block.flags != END or block.events:
+                    raise OSError(f"{self.path} was not written by one of these libraries")
+                elif reopen:
+                    file.truncate(self._in_file.size)
+                else:
+                    yield {"end": at.events}
 
     def write(self, line: Line) -> None:
         if "init" in line:
-            self._append(INIT, 0, encode([line]))
-            self._empty_the_tape()
-        else:
-            self._write_event(line, encode_event(line))
-        self._tape[_APPENDING] = 0
-        if self._words[_TAKEN]:
-            raise OSError(f"{self.path} was sealed or resumed while it was being written")
-
-    def _write_event(self, line: Line, columns: bytes) -> None:
-        is_small = len(columns) < _TAPE_SIZE // 2
-        if is_small and not self._waiting:
-            self._append(OPEN, 0, NOTHING)
-            self._on_tape = self._in_file
+            self._append_alone(INIT, 0, encode([line]))
+            return
+        columns = encode_event(line)
+        if self._tape_size + len(columns) > _TAPE_SIZE:
+            self._append_alone(0, 1, columns)
+            return
+        file = self._tape or self._start_tape()
         block, after = next_block(self._on_tape, 0, 1, columns)
-        used = after.size - self._in_file.size
-        end = TAPE_HEADER.size + used
-        if is_small and end <= _TAPE_SIZE:
-            self._tape[end - len(block):end] = block
-            self._words[_COMMIT] = self._commit = self._in_file.size << 24 | used
-            self._on_tape = after
-            self._waiting.append(line)
-        else:
-            self._flush()
-            self._append(0, 1, columns)
-            self._empty_the_tape()
+        record, place = record_of(block), self._tape_size
+        self._put(file, record)
+        if file.seek(0, os.SEEK_END) != self._tape_size:
+            found = os.pread(file.fileno(), len(record), place)
+            if found.startswith(TAKEN):  # Nothing after that is read.
+                self._drop_tape()
+                raise Overtaken(self.path)
+            if found != record:
+                raise OSError(f"{self.path} has two writers at once")
+        self._on_tape = after
+        self._waiting.append(line)
 
     def end(self, events: int) -> bool:
         """Returns False, and does nothing, if another has written to the log or ended it."""
         if self.is_behind():
-            if column_file.size_of(self.path) != self.size:
+            if column_file.events_in(self.path, self._in_file) > events:
                 return False
-            for line in self.catch_up():
-                if "end" in line or line.get("seq", 0) > events:
-                    return False
-        self._words[_TAKEN] = 1  # For a forked copy, which may be writing just now.
-        if self._words[_COMMIT] != self._commit:
+            if any("end" in line or line.get("seq", 0) > events for line in list(self.catch_up())):
+                return False
+        try:
+            self._append_alone(END, 0, NOTHING)
+        except Overtaken:
             return False
-        self._flush()
-        self._append(END, 0, NOTHING)
-        tape_of(self.path).unlink(missing_ok=True)
         return True
 
     def flush(self) -> None:
-        """Seals it, so that the file is whole without the tape. A later event starts another."""
-        if not self.is_behind() and tape_of(self.path).exists():
-            column_file.seal(self.path, self._in_file)
+        """Makes the file whole without the tape. A later event starts another."""
+        if self._tape:
+            with self._owned() as file:
+                self._empty_the_tape(file)
 
     def close(self) -> None:
         self.closed = True
         self._drop_tape()
 
-    def _flush(self) -> None:
-        if self._waiting:
-            self._append(0, len(self._waiting), encode(self._waiting))
-            self._empty_the_tape()
+    @contextlib.contextmanager
+    def _owned(self) -> Iterator[BinaryIO]:
+        """The locked file, if the log is as this object has left it. It is not kept open, so that a log takes just one descriptor."""
+        with log_lock.changing(self.path) as file:
+            if self._tape and not self.is_behind():
+                if not tape_of(self.path).exists() or file.seek(0, os.SEEK_END) != self._in_file.size:
+                    raise OSError(f"{self.path} was changed while it was being written")
+                self._put(self._tape, TAKEN)  # For a forked copy, which may be writing just now.
+            if self.is_behind():
+                raise Overtaken(self.path)
+            yield file
 
-    def _append(self, flags: int, events: int, columns: bytes) -> None:
-        """The file is not kept open, so that a log takes just one descriptor."""
+    def _start_tape(self) -> io.FileIO:
+        with self._owned() as file:
+            opening, after = next_block(self._in_file, OPEN, 0, NOTHING)
+            empty, self._on_tape = next_block(after, 0, 0, NOTHING)
+            created = self._create_tape(record_of(opening) + record_of(empty))
+            self._append(file, OPEN, 0, NOTHING)
+            return created
+
+    def _append_alone(self, flags: int, events: int, columns: bytes) -> None:
+        """Moves the tape's events to the file, and adds a block after them."""
+        with self._owned() as file:
+            self._empty_the_tape(file)
+            self._create_tape(b"")
+            self._append(file, flags, events, columns)
+            self._remove_tape()
+
+    def _empty_the_tape(self, file: BinaryIO) -> None:
+        if self._tape:
+            self._append(file, 0, len(self._waiting), encode(self._waiting))
+            self._remove_tape()
+
+    def _append(self, file: BinaryIO, flags: int, events: int, columns: bytes) -> None:
         data, after = next_block(self._in_file, flags, events, columns)
-        self._tape[_APPENDING] = 1
-        with self.path.open("ab") as file:
-            if file.tell() != self._in_file.size:
-                raise OSError(f"{self.path} was changed while it was being written")
-            file.write(data)
+        file.seek(self._in_file.size)
+        file.write(data)
+        file.flush()
         self._in_file = after
 
-    def _empty_the_tape(self) -> None:
-        self._words[_COMMIT] = self._commit = self._in_file.size << 24
-        self._on_tape = self._in_file
-        self._waiting = []
+    def _create_tape(self, records: bytes) -> io.FileIO:
+        self._tape = tape.create(self.path)
+        self._put(self._tape, tape.header_for(self._in_file.size) + records)
+        return self._tape
 
-    def _start_tape(self) -> None:
-        self._commit = self._in_file.size << 24
-        tape_of(self.path).unlink(missing_ok=True)
-        with tape_of(self.path).open("x+b") as file:
-            file.write(TAPE_HEADER.pack(TAPE_MAGIC, self._commit, 0).ljust(_TAPE_SIZE, b"\0"))
-            file.flush()
-            self._tape = mmap.mmap(file.fileno(), _TAPE_SIZE)
-        # An item of this view is written by one store.
-        self._words = memoryview(self._tape).cast("Q")
+    def _put(self, file: io.FileIO, data: bytes) -> None:
+        if file.write(data) != len(data):
+            raise OSError(f"{tape_of(self.path)}: only part of an event was written")
+        self._tape_size += len(data)
+
+    def _remove_tape(self) -> None:
+        self._drop_tape()
+        tape_of(self.path).unlink()
+        self._on_tape = self._in_file
 
     def _drop_tape(self) -> None:
-        self._words = memoryview(b"")
-        self._tape = bytearray()
-        self._waiting = []
+        if self._tape:
+            self._tape.close()
+        self._tape, self._tape_size, self._waiting = None, 0, []
+
+    def __del__(self) -> None:
+        self._drop_tape()
 
     def __getstate__(self) -> dict[str, Any]:
         return {key: value for key, value in vars(self).items() if key in ("path", "_in_file", "_on_tape")}

@@ -7,6 +7,7 @@ import os
 from pathlib import Path
 from typing import Any, Iterator
 
+from . import log_lock
 from .log_files import whole_lines
 
 _encode = json.JSONEncoder(separators=(",", ":"), ensure_ascii=False).encode
@@ -25,17 +26,22 @@ class JsonOutput:
     def is_behind(self) -> bool:
         return os.fstat(self._file.fileno()).st_size != self.size
 
-    def catch_up(self) -> Iterator[dict[str, Any]]:
-        """Yields the lines that others have written."""
-        for text in whole_lines(self.path, self.size):
+    def forget_deleted_log(self) -> None:
+        """It has left nothing."""
+
+    def catch_up(self, reopen: bool = False) -> Iterator[dict[str, Any]]:
+        """Yields the lines that others have written. `reopen` removes an end."""
+        with log_lock.changing(self.path) as file:
+            lines = whole_lines(file, self.size)
+            if reopen and lines and "end" in json.loads(lines[-1]):
+                lines.pop()
+                file.truncate(self.size + sum(map(len, lines)))
+            elif lines and not lines[-1].endswith(b"\n"):
+                self._file.write(b"\n")
+                lines[-1] += b"\n"
+        for text in lines:
             yield json.loads(text)
             self.size += len(text)
-            if not text.endswith(b"\n"):
-                self.size += self._file.write(b"\n")
-
-    def remove_end(self) -> None:
-        self.size = self.path.read_bytes().rindex(b'{"end"')
-        self._file.truncate(self.size)
 
     def write(self, line: dict[str, Any]) -> None:
         data = (_encode(line) + "\n").encode()
@@ -54,7 +60,8 @@ class JsonOutput:
         """No line waits."""
 
     def close(self) -> None:
-        self._file.close()
+        with log_lock.mutex_of(self.path):
+            self._file.close()
 
     def __getstate__(self) -> dict[str, Any]:
         return {"path": self.path, "size": self.size}

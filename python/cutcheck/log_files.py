@@ -3,54 +3,77 @@
 import contextlib
 import os
 import re
+import uuid
+from pathlib import Path
 
 _MARK = ".jsonl.lacks-an-event"  # In both encodings.
 _STRING_OR_BRACE = re.compile(rb'"(?:[^"\\]|\\.)*"?|[{}]', re.DOTALL)
-_unstarted = set()
+_unstarted = {}  # By a program's id and a log's folder and name, the mark that it has left. No other may be removed.
+
+
+class Overtaken(OSError):
+    """Another has come between a look at the log and a change of it, which is therefore not made."""
+
+    def __init__(self, log: Path) -> None:
+        super().__init__(f"{log} was sealed or resumed while it was being written")
+
+
+def _make_mark(mark: Path, log: Path) -> None:
+    """Fails if the mark exists. A symbolic link takes no descriptor, and a hard one no inode."""
+    try:
+        mark.touch(exist_ok=False)
+    except OSError:
+        try:
+            mark.symlink_to("nowhere")
+        except OSError:
+            os.link(log, mark)
 
 
 def mark_incomplete(log):
     """Leaves a file beside the log, which stops its run from being sealed, and for which cutcheck rejects it."""
     mark = log.with_name(log.stem + _MARK)
     try:
-        mark.touch()
+        _make_mark(mark, log)
     except OSError:
-        # On a full disk a rename may still work. The caller is about to raise in any case.
-        with contextlib.suppress(OSError):
-            log.rename(mark)
+        with contextlib.suppress(OSError):  # The caller is about to raise in any case.
+            if not os.path.lexists(mark):
+                log.rename(mark)  # That needs no room at all.
 
 
-def pending_mark(log):
-    """Such a file, for as long as an event waits to be written: the program may never get to it."""
-    return log.with_name(f"{log.stem} (interrupted){_MARK}")
+def mark_pending(log: Path) -> Path:
+    """Such a file, for as long as an event waits to be written: the program may never get to it. Only the caller knows its name."""
+    mark = log.with_name(f"{log.stem} (interrupted {uuid.uuid4().hex[:16]}){_MARK}")
+    _make_mark(mark, log)
+    return mark
 
 
 def mark_unstarted(folder, name):
     """Leaves a file for a log that could not be started. No process can have its name, so cutcheck rejects the run."""
-    mark = _unstarted_mark(folder, name)
+    key = os.getpid(), folder, name
+    if key in _unstarted and os.path.lexists(_unstarted[key]):
+        return
+    other = None
     with contextlib.suppress(OSError):  # The caller is about to raise in any case.
         folder.mkdir(parents=True, exist_ok=True)
-        try:
-            mark.touch(exist_ok=False)
-        except OSError:
-            mark.symlink_to("nowhere")  # A link takes no file descriptor.
-        _unstarted.add((os.getpid(), mark))
+        other = next((file for file in folder.iterdir() if file.suffix in (".cut", ".jsonl")), None)
+    for token in "", f" ({uuid.uuid4().hex[:16]})":
+        with contextlib.suppress(OSError):
+            mark = folder / f"{name}{token} could not be started.jsonl"
+            _make_mark(mark, other or mark)
+            _unstarted[key] = mark
+            return
+    if other:
+        mark_incomplete(other)
 
 
 def unmark_unstarted(folder, name):
     """For a log that has been started after all. What another program could not log stays lost."""
-    mark = _unstarted_mark(folder, name)
-    if (os.getpid(), mark) in _unstarted:
-        _unstarted.discard((os.getpid(), mark))
+    if mark := _unstarted.pop((os.getpid(), folder, name), None):
         mark.unlink(missing_ok=True)
 
 
-def _unstarted_mark(folder, name):
-    return folder / f"{name} could not be started.jsonl"
-
-
 def require_complete(log):
-    if log.with_name(log.stem + _MARK).exists():
+    if os.path.lexists(log.with_name(log.stem + _MARK)):
         raise OSError(f"{log} lacks an event, since a call to log one has failed")
 
 
@@ -59,20 +82,25 @@ def require_all_complete(folder):
         require_complete(mark.with_suffix(""))
 
 
-def whole_lines(log, start=0):
-    """Returns a log's lines from a byte on, after removing a last one that a killed process left half written."""
-    with log.open("rb") as file:
-        file.seek(start)
-        lines = file.readlines()
-    if lines and not lines[-1].endswith(b"\n") and _is_torn(lines[-1]):
-        with log.open("r+b") as file:
-            file.truncate(start + sum(map(len, lines[:-1])))
-        lines.pop()
+def whole_lines(file, start):
+    """Returns a locked log's lines from a byte on, after removing a last one that a killed process left half written."""
+    file.seek(start)
+    lines = file.readlines()
+    if lines and is_torn(lines[-1]):
+        size = start + sum(map(len, lines))
+        file.seek(size - 1)
+        file.write(lines[-1][-1:])  # A line also looks torn while it is being written. This write waits for that one.
+        file.flush()
+        if file.seek(0, os.SEEK_END) != size:
+            raise OSError(f"{file.name} is still being written")
+        file.truncate(size - len(lines.pop()))
     return lines
 
 
-def _is_torn(line):
+def is_torn(line):
     """Whether it begins an object and never ends it. Any other line is for cutcheck to judge."""
+    if line.endswith(b"\n"):
+        return False
     depth = 0
     for token in _STRING_OR_BRACE.findall(line):
         depth += (token == b"{") - (token == b"}")

@@ -12,7 +12,7 @@ import uuid
 from decimal import Decimal
 from pathlib import Path
 
-from . import column_file
+from . import column_file, log_lock
 
 _LOG_OR_MARK = re.compile(r"[^.].*\.(jsonl(|\.gz|\.zst|\.lacks-an-event)|cut(|\.zst|\.tape))", re.DOTALL)
 _LAST_LINE = re.compile(rb'(?:\A|\n)\{\s*"end"\s*:\s*(\d+)\s*}\s*\Z')
@@ -61,7 +61,7 @@ def _ends_in(folder: Path) -> dict[str, int] | None:
 
 
 def _end_of(log: Path) -> int | None:
-    with log.open("rb") as file:
+    with log_lock.reading(log) as file:
         file.seek(max(0, file.seek(0, os.SEEK_END) - _TAIL_BYTES))
         end = _LAST_LINE.search(file.read(_TAIL_BYTES))
     return int(end[1]) if end else None

@@ -8,7 +8,8 @@ import tarfile
 from pathlib import Path, PurePosixPath
 from typing import Iterator
 
-from .column_file import tape_of, with_its_tape
+from .column_file import with_its_tape
+from .tape import tape_of
 
 _MEANT_AS_A_LOG = re.compile(r"\.(jsonl|ndjson|ldjson)|\.cut(?![a-z])|^manifest\.json(\.|$)", re.IGNORECASE)
 _NEVER_IGNORED = re.compile(r"(\.jsonl(|\.zst|\.gz|\.lacks-an-event)|\.cut(|\.zst|\.tape)|^manifest\.json)\Z")

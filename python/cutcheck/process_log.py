@@ -8,7 +8,6 @@ import functools
 import inspect
 import os
 import re
-import sys
 import threading
 import time
 import uuid
@@ -17,14 +16,14 @@ from pathlib import Path
 
 from .column_output import ColumnOutput
 from .json_output import JsonOutput
-from .log_files import mark_incomplete, mark_unstarted, pending_mark, require_complete, unmark_unstarted
+from .log_files import Overtaken, mark_incomplete, mark_pending, mark_unstarted, require_complete, unmark_unstarted
 from .manifest import seal_if_all_ended
 from .state import LoggedState, scalar, scalar_or_map
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}")
 _SUFFIXES = {"columns": ".cut", "jsonl": ".jsonl"}
-# Windows can't delete a file that is mapped, as a column log's tape is, and its words are little-endian.
-USUAL_ENCODING = "columns" if os.name == "posix" and sys.byteorder == "little" else "jsonl"
+# Windows can't delete a file that is open, as a column log's tape may be.
+USUAL_ENCODING = "columns" if os.name == "posix" else "jsonl"
 _PATIENCE_AT_EXIT_SECONDS = 2
 _started_here = weakref.WeakKeyDictionary()  # Each log, and the id of the process that started it.
 
@@ -121,13 +120,16 @@ class ProcessLog:
         self._lock = threading.RLock()
         self._steps = collections.deque()
         self._busy = False
-        self._deferred = False
+        self._pending_marks = []
         self._run_has_ended = False
         folder.mkdir(parents=True, exist_ok=True)
         require_complete(self._path)
         try:
-            self._path.touch(exist_ok=resume)
+            if not (resume and self._path.exists()):
+                self._path.touch(exist_ok=resume)
             self._file = (ColumnOutput if self._path.suffix == ".cut" else JsonOutput)(self._path)
+            if not resume:
+                self._file.forget_deleted_log()
         except OSError:
             mark_unstarted(folder, name)
             raise
@@ -138,10 +140,7 @@ class ProcessLog:
     @_logs_an_event
     def _start(self, state, durable):
         self._initial = {key: scalar_or_map(key, value) for key, value in state.items()}
-        self._catch_up()
-        if self._ended:
-            self._file.remove_end()
-            self._ended = False
+        self._catch_up(reopen=True)
         if self._file.size:
             self._reset("restart", durable)
         else:
@@ -176,8 +175,7 @@ class ProcessLog:
         with self._lock:
             self._steps.append((step, arguments))
             if self._busy:
-                self._deferred = True
-                pending_mark(self._path).touch()
+                self._pending_marks.append(mark_pending(self._path))
                 return
             while self._steps:
                 try:
@@ -185,9 +183,8 @@ class ProcessLog:
                     while self._steps:
                         step, arguments = self._steps.popleft()
                         step(*arguments)
-                    if self._deferred:
-                        self._deferred = False
-                        pending_mark(self._path).unlink(missing_ok=True)
+                    while self._pending_marks and not self._steps:
+                        self._pending_marks.pop(0).unlink(missing_ok=True)
                 except BaseException:
                     self._steps.clear()
                     raise
@@ -195,6 +192,14 @@ class ProcessLog:
                     self._busy = False
 
     def _append(self, label, ids, set, put, add, send, sent):
+        send = send and list(send)
+        while True:
+            try:
+                return self._try_to_append(label, ids, set, put, add, send, sent)
+            except Overtaken:  # As by the exit of a parent, which seals the log that it shares.
+                continue
+
+    def _try_to_append(self, label, ids, set, put, add, send, sent):
         self._catch_up()
         line = {"seq": self._events + 1}
         if label:
@@ -281,7 +286,7 @@ class ProcessLog:
         return {key: value for key, value in vars(self).items() if key not in ("_lock", "_steps")}
 
     def __setstate__(self, fields):
-        vars(self).update(fields, _lock=threading.RLock(), _steps=collections.deque(), _busy=False, _deferred=False)
+        vars(self).update(fields, _lock=threading.RLock(), _steps=collections.deque(), _busy=False, _pending_marks=[])
         self._file = copy.copy(self._file)
 
     def _write(self, line):
@@ -295,13 +300,13 @@ class ProcessLog:
                 self._failure = failure
                 mark_incomplete(self._path)
 
-    def _catch_up(self):
+    def _catch_up(self, reopen=False):
         """Takes in what an earlier life of the process, or a copy of this object, has written."""
         if self._failure or self._file.closed or not self._file.is_behind():
             return
         require_complete(self._path)
         self._ended = False
-        for line in self._file.catch_up():
+        for line in self._file.catch_up(reopen):
             self._state.apply(line.get("init") or line.get("set") or {})
             self._received.update(line.get("recv", ()))
             self._events = line.get("seq", self._events)

@@ -5,8 +5,8 @@ import re
 import threading
 from pathlib import Path
 
-from . import column_file
-from .log_files import require_all_complete, whole_lines
+from . import column_file, log_lock
+from .log_files import is_torn, require_all_complete, whole_lines
 from .manifest import write_manifest
 from .process_log import USUAL_ENCODING, ProcessLog, starts_a_log
 
@@ -66,6 +66,20 @@ def seal(folder):
     an event. A manifest that is there keeps its tags and its skew, and no process or event that it counts is forgotten.
     """
     require_all_complete(Path(folder))
-    lengths = {log.stem: column_file.seal(log) for log in Path(folder).glob("[!.]*.cut")}
-    lengths.update({log.stem: sum(1 for line in whole_lines(log) if not _NO_EVENT.match(line)) for log in Path(folder).glob("*.jsonl")})
+    lengths = {log.stem: _seal_columns(log) for log in Path(folder).glob("[!.]*.cut")}
+    lengths.update({log.stem: _seal_json(log) for log in Path(folder).glob("*.jsonl")})
     write_manifest(Path(folder), lengths)
+
+
+def _seal_columns(log: Path) -> int:
+    with log_lock.changing(log) as file:
+        return column_file.seal(log, file).events
+
+
+def _seal_json(log: Path) -> int:
+    with log_lock.reading(log) as file:
+        lines = file.readlines()
+    if lines and is_torn(lines[-1]):
+        with log_lock.changing(log) as file:
+            lines = whole_lines(file, 0)
+    return sum(1 for line in lines if not _NO_EVENT.match(line))

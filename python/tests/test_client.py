@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from cutcheck import Client, ClusterError, RunLog
+from cutcheck import Client, ClusterError, ProcessLog, RunLog
 from cutcheck.checking import find_program
 
 NODES = 3
@@ -128,6 +128,15 @@ def test_a_log_that_was_never_closed_is_uploaded_with_the_events_on_its_tape(nod
     client.upload("unclosed", tmp_path / "run", ignore=["*.tape"])
     assert client.query("unclosed", 'definitely proc("a").leader')["status"] == "held"
     assert (tmp_path / "run/a.cut.tape").exists()
+
+
+def test_a_tape_without_its_log_rejects_the_run_beside_a_manifest_too(nodes, tmp_path):
+    with RunLog(tmp_path / "run") as run:
+        run.process("a").set(leader=True)
+    ProcessLog(run.folder, "b").set(leader=True)
+    (run.folder / "b.cut").unlink()
+    with pytest.raises(ClusterError, match="is shorter than b.cut.tape says"):
+        Client([node["url"] for node in nodes]).upload("r", run.folder)
 
 
 def test_a_folder_is_taken_and_warned_of_as_by_submit(nodes, tmp_path, monkeypatch):

@@ -345,6 +345,34 @@ def test_a_handler_that_interrupts_an_event_logs_after_it(tmp_path, text_of):
     assert end == {"end": 3}
 
 
+def test_a_later_life_removes_no_mark_of_an_event_that_was_interrupted(tmp_path):
+    def live_and_die():
+        a = ProcessLog(tmp_path, "a")
+        interrupt_next_event(a, lambda: (a.set(leader=True), os.kill(os.getpid(), signal.SIGKILL)))
+        a.set(x=1)
+
+    first = multiprocessing.get_context("fork").Process(target=live_and_die)
+    first.start()
+    first.join()
+    with ProcessLog(tmp_path, "a", resume=True) as second:
+        interrupt_next_event(second, lambda: second.set(y=1))
+        second.set(x=2)
+    with pytest.raises(OSError, match="lacks an event"):
+        seal(tmp_path)
+
+
+def test_an_event_that_its_parents_exit_overtakes_is_written_again(tmp_path):
+    a = ProcessLog(tmp_path, "a")
+    a.set(x=1)
+    go, told = os.pipe()
+    parent = multiprocessing.get_context("fork").Process(target=lambda: (os.read(go, 1), a._file.flush()))
+    parent.start()
+    interrupt_next_event(a, lambda: (os.write(told, b"."), parent.join()))
+    a.event(add={"x": 1}, send=iter([("a", {})]))
+    a.close()
+    check(tmp_path, 'possibly proc("a").x == 2 and count(true for e in events) == 2 and count(true for m in inflight) == 1', expect="held")
+
+
 @pytest.mark.parametrize("times", [[1.5, -0.25, 2, 1799020800.1234567], [1e-7, 3, 1e22, 2**70, 0.1]])
 def test_a_clock_may_give_any_finite_number(tmp_path, times, text_of):
     with RunLog(tmp_path) as run:

@@ -4,6 +4,11 @@ use std::io::{self, Write};
 
 use cutcheck::{Event, Log, Value};
 
+extern "C" {
+    fn fork() -> i32;
+    fn waitpid(child: i32, status: *mut i32, options: i32) -> i32;
+}
+
 /// A word, and the text that it stands for if it is one.
 struct Word(String, String);
 
@@ -74,6 +79,16 @@ fn main() -> io::Result<()> {
                 .map(|new| log = Some(new)),
             "event" => log.as_mut().expect("a log").event(|e| describe(e, &parts)),
             "close" => log.take().expect("a log").close(),
+            "ping" => Ok(()),
+            // SAFETY: this program has one thread, and no status is asked for.
+            "fork" => unsafe {
+                let child = fork();
+                if child != 0 {
+                    waitpid(child, std::ptr::null_mut(), 0);
+                }
+                Ok(())
+            },
+            "exit" => break,
             "seal" => cutcheck::seal(&folder),
             "spin" => spin(log.as_mut().expect("a log"), words[1].number()),
             _ => {

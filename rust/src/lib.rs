@@ -15,14 +15,16 @@
 //! # }
 //! ```
 
-#[cfg(not(all(unix, target_pointer_width = "64", target_endian = "little")))]
-compile_error!("a log's tape needs a little-endian, 64-bit Unix");
+#[cfg(not(all(unix, target_pointer_width = "64")))]
+compile_error!("a log's lock needs a 64-bit Unix");
 
 mod checksum;
 mod encoder;
 mod event;
+mod lock;
 mod log;
 mod manifest;
+mod marks;
 mod open_block;
 mod seal;
 mod tape;
@@ -33,8 +35,6 @@ pub use event::Event;
 pub use log::Log;
 pub use seal::seal;
 pub use value::Value;
-
-const LACKS_AN_EVENT: &str = ".jsonl.lacks-an-event";
 
 fn refusal(message: String) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, message)

@@ -2,15 +2,18 @@ use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
+use crate::marks::{self, LACKS_AN_EVENT};
 use crate::open_block::OpenBlock;
 use crate::taped_log::TapedLog;
-use crate::{refusal, with_ending, Event, LACKS_AN_EVENT};
+use crate::{refusal, with_ending, Event};
 
 /// The log of one process. Killing the process loses no event whose call has returned. After an
-/// error or a panic in a call it takes no more, and its run is rejected. Threads share it in a `Mutex`.
+/// error or a panic in a call it takes no more, and its run is rejected. Threads share it in a `Mutex`,
+/// and after a fork one process at a time may write.
 pub struct Log {
     /// The file's path, without its ending.
     stem: PathBuf,
+    name: String,
     file: TapedLog,
     event: Event,
     is_open: bool,
@@ -21,9 +24,7 @@ struct Unwritten<'a>(&'a Path);
 
 impl Drop for Unwritten<'_> {
     fn drop(&mut self) {
-        let mark = with_ending(self.0, LACKS_AN_EVENT);
-        // On a full disk a rename may still work.
-        let _ = fs::write(&mark, "").or_else(|_| fs::rename(with_ending(self.0, ".cut"), mark));
+        marks::mark_incomplete(&with_ending(self.0, ".cut"));
     }
 }
 
@@ -54,29 +55,34 @@ impl Log {
         state: impl FnOnce(&mut Event) -> &mut Event,
     ) -> io::Result<Log> {
         let (stem, file) = open_file(folder, name, may_exist).map_err(|why| {
-            // The caller may go on without the log. No process can have this name, so the run is rejected.
+            // The caller may go on without the log.
             let shown = if is_process_name(name) {
                 name
             } else {
                 "a misnamed log"
             };
-            let _ = fs::write(
-                folder.join(format!("{shown} could not be started.jsonl")),
-                "",
+            marks::mark_unstarted(
+                &folder
+                    .canonicalize()
+                    .unwrap_or_else(|_| folder.into())
+                    .join(shown),
             );
             io::Error::new(
                 why.kind(),
                 format!("{}.cut: {why}", folder.join(name).display()),
             )
         })?;
+        marks::unmark_unstarted(&stem);
         let is_init = file.in_file.size == 0;
         let id_prefix = if is_init {
             format!("{name}#")
         } else {
             format!("{name}#{}.", file.in_file.events + 1)
         };
+        let mut block = OpenBlock::new();
+        block.is_of_a_new_log = is_init;
         let event = Event {
-            block: OpenBlock::new(),
+            block,
             id_prefix,
             messages: 0,
             is_init,
@@ -85,6 +91,7 @@ impl Log {
         };
         let mut log = Log {
             stem,
+            name: name.into(),
             file,
             event,
             is_open: true,
@@ -100,8 +107,17 @@ impl Log {
         self.is_open = false;
         let unwritten = Unwritten(&self.stem);
         self.event.has_time = false;
-        describe(&mut self.event);
-        write(&mut self.event, &mut self.file).map_err(|why| {
+        let written = self.file.catch_up().and_then(|was_behind| {
+            if was_behind {
+                self.event.block.clear();
+                self.event.block.is_of_a_new_log = false;
+                self.event.id_prefix = format!("{}#{}.", self.name, self.file.in_file.events + 1);
+                self.event.messages = 0;
+            }
+            describe(&mut self.event);
+            write(&mut self.event, &mut self.file)
+        });
+        written.map_err(|why| {
             io::Error::new(
                 why.kind(),
                 format!("{}.cut lacks an event: {why}", self.stem.display()),
@@ -116,7 +132,7 @@ impl Log {
     pub fn close(mut self) -> io::Result<()> {
         self.require_complete()?;
         self.is_open = false;
-        self.file.end(&self.event.block)
+        self.file.end(&mut self.event.block)
     }
 
     fn require_complete(&self) -> io::Result<()> {
@@ -148,7 +164,7 @@ fn write(event: &mut Event, file: &mut TapedLog) -> io::Result<()> {
     event
         .refusal
         .take()
-        .map_or_else(|| event.block.merge_patches(), Err)
+        .map_or_else(|| event.block.merge_patches(event.is_init), Err)
         .map_err(refusal)?;
     if event.is_init {
         file.end_init(&mut event.block)
@@ -165,7 +181,7 @@ fn open_file(folder: &Path, name: &str, may_exist: bool) -> io::Result<(PathBuf,
             "a process name must match [A-Za-z0-9][A-Za-z0-9_.:@-]{0,127}".into(),
         ));
     }
-    if with_ending(&stem, LACKS_AN_EVENT).exists() {
+    if marks::exists(&with_ending(&stem, LACKS_AN_EVENT)) {
         return Err(refusal("it lacks an event".into()));
     }
     let file = TapedLog::open(with_ending(&stem, ".cut"), may_exist)?;

@@ -57,6 +57,8 @@ pub struct Column {
 
 #[derive(Default)]
 pub struct OpenBlock {
+    /// Whether every event of the log has passed through this block.
+    pub is_of_a_new_log: bool,
     /// Those without a name are at the number of their kind.
     pub columns: Vec<Column>,
     fields: BTreeMap<String, usize>,
@@ -155,7 +157,7 @@ impl OpenBlock {
     }
 
     /// Leaves the event that is being described with one entry for each key of a map.
-    pub fn merge_patches(&mut self) -> Result<(), String> {
+    pub fn merge_patches(&mut self, is_init: bool) -> Result<(), String> {
         for &index in &self.touched {
             let column = &mut self.columns[index];
             if column.kind != MAP || column.entries.len() == column.earlier + 1 {
@@ -184,6 +186,14 @@ impl OpenBlock {
                 }
             }
             column.entries.append(&mut merged);
+        }
+        // To empty a map that has no key only names it, which a run needs that never gives it one.
+        for &index in &self.touched {
+            let column = &mut self.columns[index];
+            let is_empty = is_init || self.is_of_a_new_log && column.value_type == UNTYPED;
+            if column.kind == MAP && is_empty && column.entries[column.earlier].form == CLEAR {
+                column.entries[column.earlier].form = DECLARE;
+            }
         }
         Ok(())
     }

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 
 use crate::checksum::crc32;
 use crate::encoder::{varint, Encoder, Part};
+use crate::lock::locked;
+use crate::marks::exists;
 use crate::open_block::OpenBlock;
 use crate::refusal;
 use crate::seal::seal_log;
@@ -18,6 +20,8 @@ pub const FRAME: usize = 8;
 const INIT: u8 = 1;
 const END: u8 = 2;
 pub const OPEN: u8 = 4;
+/// The size of a header, and a block with nothing in it.
+const EMPTY_LOG: u64 = 22;
 
 /// A place between two blocks.
 #[derive(Clone, Copy, Default)]
@@ -60,116 +64,172 @@ impl Blocks {
     }
 }
 
+/// Changes the file only under its lock, and only while there is a tape that tells where it may be torn.
 pub struct TapedLog {
     path: PathBuf,
-    file: File,
-    tape: Tape,
+    /// None if the file is whole.
+    tape: Option<Tape>,
     pub in_file: Position,
     on_tape: Position,
     blocks: Blocks,
+    record: Vec<u8>,
 }
 
 impl TapedLog {
     /// Seals what an earlier life of the process has written, and removes its end.
     pub fn open(path: PathBuf, may_exist: bool) -> io::Result<TapedLog> {
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .create_new(!may_exist)
-            .open(&path)?;
-        let mut at = Position::default();
-        if file.metadata()?.len() > 0 {
-            let walk = seal_log(&path)?;
-            at = if walk.flags & END == 0 {
-                walk.at
-            } else {
-                walk.before
-            };
-            if at.events != walk.at.events || walk.flags == INIT | END {
-                return Err(refusal(
-                    "it was not written by one of these libraries".into(),
-                ));
-            }
-            file.set_len(at.size)?;
+        match File::options().write(true).create_new(true).open(&path) {
+            Err(error) if may_exist && error.kind() == io::ErrorKind::AlreadyExists => {}
+            created => drop(created?),
         }
-        let tape = Tape::create(&path, at.size)?;
+        let at = locked(&path, |file, size| {
+            if size == 0 && !may_exist {
+                // Any tape is that of a log which was deleted.
+                let _ = tape::take(&path);
+                return tape::remove(&path).map(|_| Position::default());
+            }
+            let walk = seal_log(&path, file, size)?;
+            let at = match walk.flags {
+                // It was killed before its initial state was whole, so it starts anew.
+                0 if walk.at.size == EMPTY_LOG && walk.at.events == 0 => Position::default(),
+                flags if flags & END == 0 => return Ok(walk.at),
+                END if walk.before.events == walk.at.events => walk.before,
+                _ => {
+                    return Err(refusal(
+                        "it was not written by one of these libraries".into(),
+                    ))
+                }
+            };
+            file.set_len(at.size).map(|_| at)
+        })?;
         Ok(TapedLog {
             path,
-            file,
-            tape,
+            tape: None,
             in_file: at,
             on_tape: at,
             blocks: Blocks::default(),
+            record: Vec::new(),
         })
     }
 
+    /// Goes on after whatever another, such as a forked copy, has written. Returns whether there
+    /// was one. The caller must then clear the block.
+    pub fn catch_up(&mut self) -> io::Result<bool> {
+        let is_own = match &mut self.tape {
+            Some(tape) => tape.is_own()?,
+            None => self.is_as_left(self.path.metadata()?.len()),
+        };
+        if !is_own {
+            self.tape = None;
+            let walk = locked(&self.path, |file, size| seal_log(&self.path, file, size))?;
+            if walk.flags & END != 0
+                || self.in_file.size == 0
+                || walk.at.events < self.on_tape.events
+            {
+                return Err(taken());
+            }
+            (self.in_file, self.on_tape) = (walk.at, walk.at);
+        }
+        Ok(!is_own)
+    }
+
     pub fn end_init(&mut self, block: &mut OpenBlock) -> io::Result<()> {
-        self.append(block, Part::InitialState, INIT)?;
-        block.clear();
-        self.commit(0)
+        self.append_alone(block, Part::InitialState, INIT)?
+            .ok_or_else(taken)
     }
 
     pub fn end_event(&mut self, block: &mut OpenBlock) -> io::Result<()> {
-        self.require_own()?;
-        let committed = self.in_file;
-        if block.events == 0 {
-            self.append(block, Part::NoEvent, OPEN)?;
-            self.on_tape = self.in_file;
+        if self.tape.is_none() {
+            self.owning(|log, file| log.start_tape(file, block))?
+                .ok_or_else(taken)?;
         }
-        let used = (self.on_tape.size - self.in_file.size) as usize;
-        if self.tape.put(
-            used,
-            self.blocks
-                .next(&mut self.on_tape, block, Part::LastEvent, 0),
-        ) {
-            block.end_event();
-            return self.commit(self.on_tape.size - self.in_file.size);
+        self.record.clear();
+        let encoded = self
+            .blocks
+            .next(&mut self.on_tape, block, Part::LastEvent, 0);
+        tape::add_record(&mut self.record, encoded);
+        match &mut self.tape {
+            Some(tape) if tape.has_room_for(&self.record) => {
+                tape.append(&self.record)?;
+                block.end_event();
+                tape.is_own()?.then_some(()).ok_or_else(taken)
+            }
+            _ => self
+                .append_alone(block, Part::LastEvent, 0)?
+                .ok_or_else(taken),
         }
-        // Overwrites an open block of just now, since a kill may leave only one uncommitted.
-        self.in_file = committed;
-        self.flush(block)?;
-        self.append(block, Part::LastEvent, 0)?;
-        block.clear();
-        self.commit(0)
     }
 
-    /// Moves the ended events from the tape to the file. The caller must then clear the block.
+    /// Makes the file whole without its tape, unless another has taken the log over.
     pub fn flush(&mut self, block: &OpenBlock) -> io::Result<()> {
-        if block.events > 0 && !self.tape.is_taken() {
-            self.append(block, Part::EndedEvents, 0)?;
-            self.commit(0)?;
-        }
-        Ok(())
+        self.owning(|log, file| log.empty_the_tape(file, block))
+            .map(drop)
     }
 
-    /// Leaves alone a log that another has sealed or resumed.
-    pub fn end(&mut self, block: &OpenBlock) -> io::Result<()> {
-        self.flush(block)?;
-        if !self.tape.is_taken() {
-            self.append(block, Part::NoEvent, END)?;
+    /// Leaves alone a log that another has taken over.
+    pub fn end(&mut self, block: &mut OpenBlock) -> io::Result<()> {
+        self.append_alone(block, Part::NoEvent, END).map(drop)
+    }
+
+    fn is_as_left(&self, size: u64) -> bool {
+        size == self.in_file.size && exists(&tape::beside(&self.path)) == self.tape.is_some()
+    }
+
+    /// Makes the change under the lock. None if the log is not as this writer has left it.
+    fn owning(
+        &mut self,
+        change: impl FnOnce(&mut Self, &File) -> io::Result<()>,
+    ) -> io::Result<Option<()>> {
+        locked(&self.path.clone(), |file, size| {
+            let is_own =
+                self.is_as_left(size) && self.tape.as_mut().map_or(Ok(true), Tape::take_if_own)?;
+            is_own.then(|| change(self, file)).transpose()
+        })
+    }
+
+    fn start_tape(&mut self, file: &File, block: &OpenBlock) -> io::Result<()> {
+        self.on_tape = self.in_file;
+        let mut records = Vec::new();
+        for flags in [OPEN, 0] {
+            let encoded = self
+                .blocks
+                .next(&mut self.on_tape, block, Part::NoEvent, flags);
+            tape::add_record(&mut records, encoded);
+        }
+        self.tape = Some(Tape::create(&self.path, self.in_file.size, &records)?);
+        self.append(file, block, Part::NoEvent, OPEN)
+    }
+
+    fn empty_the_tape(&mut self, file: &File, block: &OpenBlock) -> io::Result<()> {
+        if self.tape.take().is_some() {
+            self.append(file, block, Part::EndedEvents, 0)?;
             tape::remove(&self.path)?;
         }
         Ok(())
     }
 
-    fn append(&mut self, block: &OpenBlock, part: Part, flags: u8) -> io::Result<()> {
+    /// Moves the tape's events to the file, and adds a block after them.
+    fn append_alone(
+        &mut self,
+        block: &mut OpenBlock,
+        part: Part,
+        flags: u8,
+    ) -> io::Result<Option<()>> {
+        self.owning(|log, file| {
+            log.empty_the_tape(file, block)?;
+            Tape::create(&log.path, log.in_file.size, &[])?;
+            log.append(file, block, part, flags)?;
+            block.clear();
+            tape::remove(&log.path)
+        })
+    }
+
+    fn append(&mut self, file: &File, block: &OpenBlock, part: Part, flags: u8) -> io::Result<()> {
         let at = self.in_file.size;
-        self.file
-            .write_all_at(self.blocks.next(&mut self.in_file, block, part, flags), at)
+        file.write_all_at(self.blocks.next(&mut self.in_file, block, part, flags), at)
     }
+}
 
-    fn commit(&self, tape_bytes: u64) -> io::Result<()> {
-        self.tape.commit(self.in_file.size, tape_bytes);
-        self.require_own()
-    }
-
-    fn require_own(&self) -> io::Result<()> {
-        if self.tape.is_taken() {
-            return Err(refusal(
-                "it was sealed or resumed while it was being written".into(),
-            ));
-        }
-        Ok(())
-    }
+fn taken() -> io::Error {
+    refusal("it was sealed, resumed or closed while it was being written".into())
 }

@@ -29,6 +29,7 @@ func main() {
 			log, err = cutcheck.Open(os.Args[1], text(words[1]), describe)
 		case "resume":
 			log, err = cutcheck.Resume(os.Args[1], text(words[1]), describe)
+		case "ping":
 		case "event":
 			err = log.Event(describe)
 		case "close":

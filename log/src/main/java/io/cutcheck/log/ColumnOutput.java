@@ -2,30 +2,34 @@ package io.cutcheck.log;
 
 import io.cutcheck.log.columns.ColumnReplay;
 import io.cutcheck.log.columns.EventColumns;
+import io.cutcheck.log.columns.LogLock;
 import io.cutcheck.log.columns.TapedLog;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** Writes a column log, with no system call for most events. */
+/** Writes a column log. */
 final class ColumnOutput implements LogOutput {
   private final Path path;
+  private final boolean mayExist;
+
+  /** Keeps a file that replaces the log from getting its identity. */
+  private final RandomAccessFile held;
 
   /** Null until the replay. */
   private TapedLog log;
 
-  ColumnOutput(Path path) {
+  ColumnOutput(Path path, boolean mayExist) throws IOException {
+    held = new RandomAccessFile(path.toFile(), "r");
+    this.mayExist = mayExist;
     this.path = path;
   }
 
   @Override
   public long replay(LoggedState state, ReceivedIds received) throws IOException {
-    if (Files.size(path) == 0) {
-      log = TapedLog.start(path);
-      return -1;
-    }
-    log = TapedLog.resume(path, restorer(state, received));
+    ColumnReplay.Listener restorer = restorer(state, received);
+    log = mayExist ? TapedLog.resume(path, restorer) : TapedLog.start(path, restorer);
     state.takeChanges();
     return log.earlierEvents();
   }
@@ -148,8 +152,12 @@ final class ColumnOutput implements LogOutput {
 
   @Override
   public void close() throws IOException {
-    if (log != null) {
-      log.close();
+    try {
+      if (log != null) {
+        log.close();
+      }
+    } finally {
+      LogLock.close(path, held);
     }
   }
 }

@@ -15,26 +15,28 @@ final class IncompleteMark {
 
   private IncompleteMark() {}
 
+  /** For an event that is lost. Nobody removes it. */
   static void leave(Path log) throws IOException {
     try {
-      Files.write(markOf(log), new byte[0]);
+      Marks.make(markOf(log), log);
     } catch (IOException perhapsFull) {
-      // On a full disk a rename may still work.
-      Files.move(log, markOf(log));
+      if (!Marks.exists(markOf(log))) {
+        Files.move(log, markOf(log)); // That needs no room at all.
+      }
     }
   }
 
-  /** Leaves or removes a mark for an event that may yet come. */
-  static void set(Path log, boolean marked) throws IOException {
-    if (marked) {
-      Files.write(markOf(log), new byte[0]);
-    } else {
-      Files.deleteIfExists(markOf(log));
-    }
+  /** For an event that may yet come. Only the caller knows its name, and may remove it. */
+  static Path leaveForNow(Path log) throws IOException {
+    Path mark =
+        log.resolveSibling(
+            LogEncoding.processOf(log) + " (unended " + Marks.token() + ")" + SUFFIX);
+    Marks.make(mark, log);
+    return mark;
   }
 
   static void requireNone(Path log) {
-    if (Files.exists(markOf(log))) {
+    if (Marks.exists(markOf(log))) {
       throw refusal(markOf(log));
     }
   }

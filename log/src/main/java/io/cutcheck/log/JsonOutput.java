@@ -2,6 +2,7 @@ package io.cutcheck.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.log.columns.LogLock;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -11,26 +12,44 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** Appends JSON lines to a log file, with one system call each. */
+/** Appends JSON lines to a log file. */
 final class JsonOutput implements LogOutput {
   private final Path path;
 
   /** Not a channel, which would close if a thread that logs were interrupted. */
   private final FileOutputStream out;
 
+  /** Tells the size, which the stream can't. */
+  private final RandomAccessFile file;
+
   private final StringBuilder text = new StringBuilder();
 
-  /** That of the file after this writer's last line, or 0 if it is to be looked up. */
+  /** That of the file after this writer's last line. */
   private long length;
 
   JsonOutput(Path path) throws IOException {
     this.path = path;
     out = new FileOutputStream(path.toFile(), true);
+    try {
+      file = new RandomAccessFile(path.toFile(), "r");
+    } catch (IOException e) {
+      LogLock.close(path, out);
+      throw e;
+    }
   }
 
   @Override
-  public long replay(LoggedState state, ReceivedIds received) {
-    return LogRecovery.replay(path, state, received);
+  public long replay(LoggedState state, ReceivedIds received) throws IOException {
+    if (file.length() == 0) {
+      return -1;
+    }
+    return LogLock.changing(
+        path,
+        locked -> {
+          LogRecovery.Replayed replayed = LogRecovery.replay(path, locked, state, received);
+          length = replayed.length;
+          return replayed.events;
+        });
   }
 
   @Override
@@ -83,10 +102,14 @@ final class JsonOutput implements LogOutput {
 
   @Override
   public void takeBack() throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.setLength(file.length() - text.toString().getBytes(UTF_8).length);
-    }
-    length = 0;
+    LogLock.changing(
+        path,
+        locked -> {
+          requireOwn();
+          length -= text.toString().getBytes(UTF_8).length;
+          locked.setLength(length);
+          return null;
+        });
   }
 
   @Override
@@ -96,14 +119,18 @@ final class JsonOutput implements LogOutput {
 
   @Override
   public void writeEnd(long events) throws IOException {
-    if (path.toFile().length() <= length) {
+    if (file.length() <= length) {
       append(Map.of("end", events));
     }
   }
 
   @Override
   public void close() throws IOException {
-    out.close();
+    try {
+      LogLock.close(path, out);
+    } finally {
+      LogLock.close(path, file);
+    }
   }
 
   private void append(Map<String, ?> line) throws IOException {
@@ -111,6 +138,13 @@ final class JsonOutput implements LogOutput {
     MiniJsonWriter.write(line, text);
     byte[] bytes = text.append('\n').toString().getBytes(UTF_8);
     out.write(bytes);
-    length = length == 0 ? path.toFile().length() : length + bytes.length;
+    length += bytes.length;
+    requireOwn();
+  }
+
+  private void requireOwn() throws IOException {
+    if (file.length() != length) {
+      throw new IllegalStateException(path + " was sealed or resumed while it was being written");
+    }
   }
 }

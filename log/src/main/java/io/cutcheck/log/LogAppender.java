@@ -14,7 +14,10 @@ final class LogAppender {
   private final LogOutput out;
   private final Object identity;
   private Throwable failure;
-  private volatile boolean marked;
+
+  /** This writer's mark for an event that may yet come, or null. */
+  private volatile Path pendingMark;
+
   private boolean closed;
   private boolean runHasEnded;
 
@@ -22,12 +25,10 @@ final class LogAppender {
     this.path = path;
     try {
       Files.createDirectories(path.toAbsolutePath().getParent());
-      if (!mayExist || !Files.exists(path)) {
-        Files.createFile(path);
-      }
+      create(path, mayExist);
       out =
           LogEncoding.of(path) == LogEncoding.COLUMNS
-              ? new ColumnOutput(path)
+              ? new ColumnOutput(path, mayExist)
               : new JsonOutput(path);
       identity = identityAt(path);
     } catch (FileAlreadyExistsException e) {
@@ -36,6 +37,16 @@ final class LogAppender {
           e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void create(Path path, boolean mayExist) throws IOException {
+    try {
+      Files.createFile(path);
+    } catch (FileAlreadyExistsException e) {
+      if (!mayExist) {
+        throw e;
+      }
     }
   }
 
@@ -67,7 +78,7 @@ final class LogAppender {
 
   /** Writes this in place of the one event that it has written. */
   synchronized void replaceOnly(LoggedEvent event) {
-    boolean wasMarked = marked;
+    boolean wasMarked = pendingMark != null;
     markWhile(true);
     try {
       out.takeBack();
@@ -116,9 +127,11 @@ final class LogAppender {
   /** Says whether an event is missing for now, in case this program is killed. */
   void markWhile(boolean missing) {
     try {
-      if (marked != missing) {
-        IncompleteMark.set(path, missing);
-        marked = missing;
+      if (missing && pendingMark == null) {
+        pendingMark = IncompleteMark.leaveForNow(path);
+      } else if (!missing && pendingMark != null) {
+        Files.deleteIfExists(pendingMark);
+        pendingMark = null;
       }
     } catch (IOException e) {
       throw failed(e);

@@ -9,10 +9,10 @@ public enum LogEncoding {
   /** {@code NAME.cut}, which is smaller, and quicker to write and to check. */
   COLUMNS(".cut"),
 
-  /** {@code NAME.jsonl}, for other programs to read, or where files can't be mapped. */
+  /** {@code NAME.jsonl}, for other programs to read, or where files can't be locked. */
   JSON_LINES(".jsonl");
 
-  /** Windows can't delete a file that is mapped, as a column log's tape is. */
+  /** Windows can't delete a file that is open, as a column log's tape may be. */
   static final LogEncoding USUAL = File.separatorChar == '/' ? COLUMNS : JSON_LINES;
 
   final String suffix;

@@ -3,8 +3,11 @@ package io.cutcheck.log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A file that stands for a log which could not be started, since the caller may swallow the
@@ -13,39 +16,53 @@ import java.util.concurrent.ConcurrentHashMap;
  * the same.
  */
 final class UnstartedMark {
-  private static final Set<Path> LEFT_BY_THIS_PROGRAM = ConcurrentHashMap.newKeySet();
+  private static final String SUFFIX = " could not be started.jsonl";
+
+  /** By a log's folder and name. */
+  private static final Map<Path, Path> LEFT_BY_THIS_PROGRAM = new ConcurrentHashMap<>();
 
   private UnstartedMark() {}
 
   static void leave(Path folder, String name, Throwable why) {
-    Path mark = markOf(folder, name);
+    Path stem = folder.toAbsolutePath().resolve(name);
+    Path own = LEFT_BY_THIS_PROGRAM.get(stem);
+    if (own != null && Marks.exists(own)) {
+      return;
+    }
+    Optional<Path> other = anyLogIn(folder);
+    for (String token : List.of("", " (" + Marks.token() + ")")) {
+      try {
+        Path mark = stem.resolveSibling(name + token + SUFFIX);
+        Files.createDirectories(folder);
+        Marks.make(mark, other.orElse(stem));
+        LEFT_BY_THIS_PROGRAM.put(stem, mark);
+        return;
+      } catch (IOException perhapsAnothersMark) {
+        why.addSuppressed(perhapsAnothersMark);
+      }
+    }
     try {
-      Files.createDirectories(folder);
-      create(mark);
-      LEFT_BY_THIS_PROGRAM.add(mark);
+      if (other.isPresent()) {
+        IncompleteMark.leave(other.get());
+      }
     } catch (IOException e) {
       why.addSuppressed(e);
     }
   }
 
-  private static void create(Path mark) throws IOException {
-    try {
-      Files.createFile(mark);
-    } catch (IOException perhapsTooManyOpen) {
-      // A link takes no file descriptor.
-      Files.createSymbolicLink(mark, Path.of("nowhere"));
-    }
-  }
-
   /** For a log that has been started after all. What another program could not log stays lost. */
   static void takeBack(Path folder, String name) {
-    Path mark = markOf(folder, name);
-    if (LEFT_BY_THIS_PROGRAM.remove(mark)) {
+    Path mark = LEFT_BY_THIS_PROGRAM.remove(folder.toAbsolutePath().resolve(name));
+    if (mark != null) {
       mark.toFile().delete();
     }
   }
 
-  private static Path markOf(Path folder, String name) {
-    return folder.toAbsolutePath().resolve(name + " could not be started.jsonl");
+  private static Optional<Path> anyLogIn(Path folder) {
+    return Stream.ofNullable(folder.toFile().list())
+        .flatMap(Stream::of)
+        .map(folder::resolve)
+        .filter(file -> file.toString().endsWith(LogEncoding.of(file).suffix))
+        .findAny();
   }
 }

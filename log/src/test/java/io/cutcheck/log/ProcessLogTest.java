@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -215,6 +217,37 @@ class ProcessLogTest {
     b.set("y", 1);
     first.log();
     RunLog.seal(folder);
+  }
+
+  @Test
+  void butThatRemovesNoMarkOfAnEarlierLife() {
+    for (boolean isLost : List.of(true, false)) {
+      Path run = folder.resolve("run-" + isLost);
+      ProcessLog first = open(run, "b", Map.of());
+      if (!isLost) {
+        first.event().set("leader", true);
+        first.set("y", 1);
+      }
+      ProcessLog second = resume(run, "b", Map.of()).useClock(() -> 1);
+      if (isLost) {
+        assertThatThrownBy(() -> first.set("leader", 0.5)).isNotNull();
+      }
+      PendingEvent outer = second.event().set("x", 1);
+      second.set("y", 2);
+      outer.log();
+      second.close();
+
+      assertThatThrownBy(() -> RunLog.seal(run)).hasMessageContaining("lacks an event");
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aClosedLogKeepsNoDeletedFileOnTheDisk() throws Exception {
+    try (RunLog run = create(folder)) {
+      run.process("a").set("x", 1);
+      assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(folder.toString());
+    }
   }
 
   @Test
@@ -421,9 +454,9 @@ class ProcessLogTest {
     }
     PendingEvent first = a.event().set("x", 1);
     underWay.forEach(PendingEvent::log);
-    assertThat(folder.resolve("a.jsonl.lacks-an-event")).doesNotExist();
+    assertThat(folder.toFile().list()).noneMatch(name -> name.endsWith(".jsonl.lacks-an-event"));
     a.set("y", 1);
-    assertThat(folder.resolve("a.jsonl.lacks-an-event")).exists();
+    assertThatThrownBy(this::read).hasMessageContaining("lacks an event");
     first.log();
     a.close();
     assertThat(read().events().count()).isEqualTo(202);

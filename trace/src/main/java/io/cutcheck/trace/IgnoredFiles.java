@@ -3,6 +3,7 @@ package io.cutcheck.trace;
 import io.cutcheck.trace.files.Archive;
 import io.cutcheck.trace.files.LogName;
 import io.cutcheck.trace.files.Manifest;
+import io.cutcheck.trace.files.Tapes;
 import java.nio.file.FileSystems;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ public final class IgnoredFiles {
   public boolean covers(String path) {
     if (isEmpty()
         || LogName.isLog(path)
+        || Tapes.isTape(path)
         || path.equals(Manifest.FILE)
         || path.endsWith(Archive.LACKS_AN_EVENT)) {
       return false;

@@ -206,11 +206,38 @@ class ColumnLogTest {
     assertThat(TestRuns.rejection(tarOf("a.cut", open, "a.cut.tape", tape)))
         .containsExactly("truncated a.cut:0");
     assertThat(TestRuns.rejection(tarOf("b.jsonl", ENDED, "a.cut.tape", tape)))
-        .containsExactly("malformed a.cut.tape:0");
+        .containsExactly("truncated a.cut:0");
     assertThat(TestRuns.rejection(run("b.jsonl", ENDED, "a.cut.tape", tape)))
         .containsExactly("truncated a.cut:0");
     assertThat(TestRuns.rejection(run("a.cut", open, "a.cut.tape", Arrays.copyOf(tape, 30))))
         .containsExactly("truncated a.cut.tape:0");
+  }
+
+  @Test
+  void aTapeCountsUntilItsLogHasGoneBeyondIt() throws Exception {
+    byte[] taped = logOf("040001 00 00 / 000101 00 00 / 000201 00 00");
+    byte[] open = Arrays.copyOf(taped, 22);
+    var records = ByteBuffer.allocate(16 + 3 * 19).order(ByteOrder.LITTLE_ENDIAN);
+    records.put(hex("89 43 54 50 0d 0a 00 02")).putLong(9);
+    for (int block = 9; block < taped.length; block += 13) {
+      records.put((byte) '[').putInt(~5).put(taped, block, 13).put((byte) ']');
+    }
+    byte[] tape = records.array();
+    byte[] torn = TestRuns.join(Arrays.copyOf(tape, tape.length - 1), hex("ff"));
+    byte[] closed = logOf("040001 00 00 / 000107 00 00 / 020800 00 00");
+
+    assertThat(Traces.read(run("a.cut", open, "a.cut.tape", tape)).events().count()).isEqualTo(3);
+    assertThat(Traces.read(run("a.cut", open, "a.cut.tape", torn)).events().count()).isEqualTo(2);
+    for (RunSource stale :
+        List.of(
+            run("a.cut", closed, "a.cut.tape", tape), tarOf("a.cut", closed, "a.cut.tape", tape))) {
+      assertThat(Traces.read(stale).events().count()).isEqualTo(8);
+    }
+    byte[] earlier = logOf("020001 00 00");
+    assertThat(TestRuns.rejection(run("a.cut", earlier, "a.cut.tape", tape)))
+        .containsExactly("truncated a.cut:0");
+    assertThat(TestRuns.rejection(tarOf("a.cut", earlier, "a.cut.tape", tape)))
+        .containsExactly("truncated a.cut:0");
   }
 
   private static RunSource tarOf(String name, byte[] bytes, String other, byte[] otherBytes)

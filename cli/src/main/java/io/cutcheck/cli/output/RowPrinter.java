@@ -27,7 +27,9 @@ public final class RowPrinter {
 
   public void row(String run, List<Object> values) {
     List<Object> cells = Lists.concat(List.of(run), values);
-    out.print(json ? SelectRequest.toJson(cells) + "\n" : TableFormat.CSV.row(List.of(), cells));
+    out.print(
+        TerminalText.of(
+            json ? SelectRequest.toJson(cells) + "\n" : TableFormat.CSV.row(List.of(), cells)));
     if (++rows % ROWS_BETWEEN_LOOKS == 0 && out.checkError()) {
       throw new UncheckedIOException(new IOException("could not write all rows"));
     }

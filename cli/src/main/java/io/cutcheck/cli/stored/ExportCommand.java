@@ -2,6 +2,7 @@ package io.cutcheck.cli.stored;
 
 import io.cutcheck.cli.options.ClientCommand;
 import io.cutcheck.cli.output.TableFormat;
+import io.cutcheck.cli.output.TerminalText;
 import io.cutcheck.cli.stored.VerdictRow.Standing;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.client.ClusterClient;
@@ -62,9 +63,11 @@ public final class ExportCommand extends ClientCommand {
     out.print(format.header(COLUMNS));
     // DuckDB guesses types from the first rows, and fails where a name like 17 or 2027-01-04 has
     // misled it. So these come first: they have every batch's name, and a run that is no number.
-    parts.forEach(part -> out.print(format.row(COLUMNS, values(part, ownRow(part.verdicts)))));
+    parts.forEach(
+        part ->
+            out.print(TerminalText.of(format.row(COLUMNS, values(part, ownRow(part.verdicts))))));
     for (Part part : parts) {
-      part.verdicts.read(row -> out.print(format.row(COLUMNS, values(part, row))));
+      part.verdicts.read(row -> out.print(TerminalText.of(format.row(COLUMNS, values(part, row)))));
       if (out.checkError()) {
         throw new IOException("could not write all rows");
       }

@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
  */
 public record RemoteSelection(ClusterClient cluster, SelectRequest request, RowPrinter printer) {
   private static final int MOST_AT_ONCE = 64;
+  private static final int AT_ONCE_FOR_A_TEAM = 6;
 
   /** Says which runs the batch should have, and does not. */
   public List<String> runsOf(String batch) throws IOException, InterruptedException {
@@ -54,7 +55,11 @@ public record RemoteSelection(ClusterClient cluster, SelectRequest request, RowP
   }
 
   public void of(List<String> runs) throws IOException, InterruptedException {
-    int atOnce = Math.clamp(2L * cluster.get("/v1/cluster").path("nodes").size(), 2, MOST_AT_ONCE);
+    int atOnce =
+        cluster
+            .nodes()
+            .map(nodes -> Math.clamp(2L * nodes.size(), 2, MOST_AT_ONCE))
+            .orElse(AT_ONCE_FOR_A_TEAM);
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
       Deque<Future<ObjectNode>> waiting = new ArrayDeque<>();

@@ -35,7 +35,6 @@ import io.cutcheck.view.SavedPage;
 import io.cutcheck.view.issues.Issue;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -292,15 +291,11 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private int usualParallel() throws IOException, InterruptedException {
-    try {
-      var nodes = cluster.get("/v1/cluster").path("nodes").valueStream();
-      return Math.clamp(2L * nodes.mapToInt(n -> n.path("cores").asInt()).sum(), 4, MOST_UPLOADS);
-    } catch (ClusterException e) {
-      if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
-      return UPLOADS_OF_A_TEAM;
-    }
+    return cluster
+        .nodes()
+        .map(nodes -> nodes.valueStream().mapToLong(node -> node.path("cores").asInt()).sum())
+        .map(cores -> Math.clamp(2 * cores, 4, MOST_UPLOADS))
+        .orElse(UPLOADS_OF_A_TEAM);
   }
 
   /** In the order given, as check does. Lets go of each report, since a night has many. */

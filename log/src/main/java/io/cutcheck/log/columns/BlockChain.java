@@ -29,6 +29,10 @@ final class BlockChain {
     return new byte[] {(byte) 0x89, 'C', 'U', 'T', '\r', '\n', 0, 1, (byte) source};
   }
 
+  static int lengthAt(byte[] bytes, int at) {
+    return (int) U32.get(bytes, at);
+  }
+
   /** One that has just a file's header. */
   BlockChain(byte[] header) {
     checksum.update(header);

@@ -1,13 +1,10 @@
 package io.cutcheck.log.columns;
 
-import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -16,7 +13,10 @@ import java.util.function.Consumer;
 
 /** Walks the blocks of a column log whose writer has ended or died, and seals it. */
 public final class ColumnFile {
+  private static final byte[] EMPTY_LOG = emptyLog();
+
   private final Path path;
+  private final RandomAccessFile file;
   private final Consumer<ColumnReplay> eachBlock;
   private BlockChain chain = new BlockChain(BlockChain.header(0));
 
@@ -25,16 +25,21 @@ public final class ColumnFile {
 
   private int flags;
 
-  private ColumnFile(Path path, Consumer<ColumnReplay> eachBlock) {
+  private ColumnFile(Path path, RandomAccessFile file, Consumer<ColumnReplay> eachBlock) {
     this.path = path;
+    this.file = file;
     this.eachBlock = eachBlock;
   }
 
   /** Its number of events, if it has its end. Changes nothing, since its writer may be alive. */
   public static OptionalLong endOf(Path log) throws IOException {
-    ColumnFile file = new ColumnFile(log, block -> {});
-    boolean ended = file.walkFile(Files.size(log)) && (file.flags & BlockChain.END) != 0;
-    return ended ? OptionalLong.of(file.chain.events) : OptionalLong.empty();
+    return LogLock.reading(
+        log,
+        file -> {
+          ColumnFile read = new ColumnFile(log, file, block -> {});
+          boolean ended = read.walkFile(file.length()) && (read.flags & BlockChain.END) != 0;
+          return ended ? OptionalLong.of(read.chain.events) : OptionalLong.empty();
+        });
   }
 
   /**
@@ -43,77 +48,54 @@ public final class ColumnFile {
    * @throws IllegalStateException if the log or its tape is damaged
    */
   public static long seal(Path log) throws IOException {
-    ColumnFile file = new ColumnFile(log, block -> {});
-    if (Tape.beside(log).toFile().length() > 0) {
-      file.takeTape();
-    } else {
-      file.requireWhole(file.walkFile(Files.size(log)));
-    }
-    if (Files.size(log) == 0) {
-      ByteSink whole = new ByteSink();
-      whole.add(BlockChain.header(0), 0, BlockChain.HEADER);
-      ByteSink block = new BlockEncoder().encode(BlockPart.NONE, 0, file.chain);
-      whole.add(block.bytes, 0, block.length);
-      file.replaceFrom(0, Arrays.copyOf(whole.bytes, whole.length));
-    }
-    Files.deleteIfExists(Tape.beside(log));
-    return file.chain.events;
+    return LogLock.changing(log, file -> new ColumnFile(log, file, block -> {}).seal());
   }
 
-  /** For a sealed log. Returns where its next block goes. */
-  static BlockChain reopen(Path log, ColumnReplay.Listener listener) throws IOException {
-    ColumnFile file = new ColumnFile(log, block -> block.showTo(listener));
-    file.requireWhole(file.walkFile(Files.size(log)));
-    if ((file.flags & BlockChain.END) == 0) {
-      return file.chain;
+  /**
+   * Seals a locked log and takes away its end. Returns where its next block goes. One whose writer
+   * was killed before its initial state was whole is left empty, to start anew.
+   */
+  static BlockChain reopen(Path log, RandomAccessFile file, ColumnReplay.Listener listener)
+      throws IOException {
+    ColumnFile read = new ColumnFile(log, file, block -> block.showTo(listener));
+    if (read.seal() == 0 && read.flags == 0 && file.length() == EMPTY_LOG.length) {
+      file.setLength(0);
+      return new BlockChain(BlockChain.header(0));
     }
-    if (file.beforeEnd == null) {
+    if ((read.flags & BlockChain.END) == 0) {
+      return read.chain;
+    }
+    if (read.beforeEnd == null) {
       throw new IllegalStateException(log + " was not written by one of these libraries");
     }
-    file.replaceFrom(file.beforeEnd.bytes, new byte[0]);
-    return file.beforeEnd;
+    file.setLength(read.beforeEnd.bytes);
+    return read.beforeEnd;
   }
 
-  private void takeTape() throws IOException {
-    ByteBuffer tape;
-    try (RandomAccessFile file = new RandomAccessFile(Tape.beside(path).toFile(), "rw")) {
-      tape = ByteBuffer.allocate(Math.toIntExact(file.length())).order(ByteOrder.LITTLE_ENDIAN);
-      require(tape.capacity() >= Tape.BLOCKS && Long.reverseBytes(file.readLong()) == Tape.MAGIC);
-      file.seek(Tape.TAKEN);
-      file.write(1);
-      file.seek(0);
-      file.readFully(tape.array());
+  private long seal() throws IOException {
+    TakenTape tape = new TakenTape(path, file);
+    require(
+        path, walkFile(tape.ofFile) && walk(new ByteArrayInputStream(tape.tail), tape.tail.length));
+    require(path, (flags & BlockChain.OPEN) == 0 && chain.events >= tape.events);
+    byte[] tail = tape.ofFile == 0 ? EMPTY_LOG : tape.tail;
+    if (tape.ofFile < file.length()) {
+      file.setLength(tape.ofFile);
     }
-    long ofFile = tape.getLong(Tape.COMMIT) >>> Tape.BITS_OF_TAPE;
-    int ofTape = tape.getInt(Tape.COMMIT) & (1 << Tape.BITS_OF_TAPE) - 1;
-    require(ofTape <= tape.capacity() - Tape.BLOCKS && (ofFile > 0 || ofTape == 0));
-    byte[] blocks = Arrays.copyOfRange(tape.array(), Tape.BLOCKS, Tape.BLOCKS + ofTape);
-    requireWhole(walkFile(ofFile) && walk(new ByteArrayInputStream(blocks), ofTape));
-    require(mayCutAt(Math.max(ofFile, BlockChain.HEADER), blocks));
-    replaceFrom(ofFile, blocks);
+    if (tail.length > 0) {
+      file.seek(tape.ofFile);
+      file.write(tail);
+    }
+    Files.deleteIfExists(Tape.beside(path));
+    return chain.events;
   }
 
-  /** A killed writer leaves at most one block there, and a killed sealer some of the tape. */
-  private boolean mayCutAt(long place, byte[] blocks) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      long excess = file.length() - place;
-      if (excess <= BlockChain.FRAME) {
-        return true;
-      }
-      byte[] start = new byte[(int) Math.min(excess, Math.max(blocks.length, BlockChain.FRAME))];
-      file.seek(place);
-      file.readFully(start);
-      return excess - BlockChain.FRAME <= (int) BlockChain.U32.get(start, 0)
-          || excess <= blocks.length && Arrays.equals(start, Arrays.copyOf(blocks, start.length));
-    }
-  }
-
-  private void replaceFrom(long place, byte[] bytes) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.setLength(place);
-      file.seek(place);
-      file.write(bytes);
-    }
+  private static byte[] emptyLog() {
+    ByteSink whole = new ByteSink();
+    whole.add(BlockChain.header(0), 0, BlockChain.HEADER);
+    ByteSink block =
+        new BlockEncoder().encode(BlockPart.NONE, 0, new BlockChain(BlockChain.header(0)));
+    whole.add(block.bytes, 0, block.length);
+    return Arrays.copyOf(whole.bytes, whole.length);
   }
 
   /** Whether so many of its first bytes are none, or a header and sound blocks. */
@@ -121,7 +103,7 @@ public final class ColumnFile {
     if (length == 0) {
       return true;
     }
-    try (InputStream in = new BufferedInputStream(new FileInputStream(path.toFile()))) {
+    try (InputStream in = LogLock.bytesOf(file, 0)) {
       chain = new BlockChain(in.readNBytes(BlockChain.HEADER));
       return length > BlockChain.HEADER && walk(in, length - BlockChain.HEADER);
     }
@@ -131,7 +113,10 @@ public final class ColumnFile {
     long end = chain.bytes + length;
     byte[] block = new byte[BlockChain.FRAME];
     while (chain.bytes < end) {
-      int body = in.readNBytes(block, 0, BlockChain.FRAME) == BlockChain.FRAME ? u32(block, 0) : 0;
+      int body =
+          in.readNBytes(block, 0, BlockChain.FRAME) == BlockChain.FRAME
+              ? BlockChain.lengthAt(block, 0)
+              : 0;
       if (body < ColumnReplay.SHORTEST_BODY || body > end - chain.bytes - BlockChain.FRAME) {
         return false;
       }
@@ -142,7 +127,7 @@ public final class ColumnFile {
       }
       flags = block[BlockChain.FRAME];
       BlockChain before = flags == BlockChain.END ? new BlockChain(chain) : null;
-      if (u32(block, Integer.BYTES) != chain.add(block, size, 0)) {
+      if ((int) BlockChain.U32.get(block, Integer.BYTES) != chain.add(block, size, 0)) {
         return false;
       }
       ColumnReplay content = new ColumnReplay(ByteBuffer.wrap(block, BlockChain.FRAME, body));
@@ -153,15 +138,7 @@ public final class ColumnFile {
     return true;
   }
 
-  private static int u32(byte[] bytes, int at) {
-    return (int) BlockChain.U32.get(bytes, at);
-  }
-
-  private void requireWhole(boolean isSound) {
-    require(isSound && (flags & BlockChain.OPEN) == 0);
-  }
-
-  private void require(boolean isSound) {
+  static void require(Path path, boolean isSound) {
     if (!isSound) {
       throw new IllegalStateException(
           path + " is damaged or cut short, or its tape is damaged or missing");

@@ -25,6 +25,7 @@ public final class ColumnReplay {
 
   static final int SHORTEST_BODY = 5;
 
+  final long eventsBefore;
   final long events;
   private final ByteBuffer body;
   private String[] strings;
@@ -32,7 +33,7 @@ public final class ColumnReplay {
   ColumnReplay(ByteBuffer body) {
     this.body = body;
     body.get();
-    varint();
+    eventsBefore = varint();
     events = varint();
   }
 

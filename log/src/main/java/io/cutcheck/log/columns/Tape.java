@@ -1,94 +1,81 @@
 package io.cutcheck.log.columns;
 
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.ClosedByInterruptException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The mapped file beside a column log, which holds its latest events and says how long it is. */
+/** Writes the file beside a column log that holds its latest events. It is only appended to. */
 final class Tape implements Closeable {
-  /** The bytes 89 43 54 50 0D 0A 00 01. */
-  static final long MAGIC = 0x01000A0D50544389L;
+  /** The bytes 89 43 54 50 0D 0A 00 02. */
+  static final long MAGIC = 0x02000A0D50544389L;
 
-  static final int COMMIT = 8;
-  static final int TAKEN = 16;
-  static final int BLOCKS = 24;
-  static final int BITS_OF_TAPE = 24;
+  static final int HEADER = 16;
+
+  /** The bytes of a record before its block. */
+  static final int PREFIX = 5;
 
   private static final int SIZE = 256 << 10;
-  private static final VarHandle U64 =
-      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Stays open, since closing a file is when a network file system sends what was stored. */
+  /** Not a channel, which would close if a thread that logs were interrupted. */
+  private final FileOutputStream out;
+
+  /** Tells the size, which the stream can't. */
   private final RandomAccessFile file;
 
-  private final ByteBuffer memory;
+  private final ByteSink waiting = new ByteSink();
+  private long size;
 
   static Path beside(Path log) {
     return log.resolveSibling(log.getFileName() + ".tape");
   }
 
-  /** Makes a tape that commits so many bytes of the log, on an interrupted thread too. */
-  static Tape create(Path log, long logBytes) throws IOException {
-    boolean interrupted = false;
+  /** One for a log of that size. Its header comes with the first write. */
+  Tape(Path log, long base) throws IOException {
+    Path path = Files.createFile(beside(log));
+    file = new RandomAccessFile(path.toFile(), "r");
     try {
-      while (true) {
-        interrupted |= Thread.interrupted();
-        try {
-          return new Tape(beside(log), logBytes);
-        } catch (ClosedByInterruptException e) {
-          interrupted = true;
-        }
-      }
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
-    }
-  }
-
-  private Tape(Path path, long logBytes) throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(SIZE).order(ByteOrder.LITTLE_ENDIAN);
-    content.putLong(MAGIC).putLong(logBytes << BITS_OF_TAPE);
-    // The writer of a log that was deleted may still have its tape mapped.
-    Files.deleteIfExists(path);
-    file = new RandomAccessFile(path.toFile(), "rw");
-    try {
-      file.write(content.array());
-      memory = file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, SIZE);
+      out = new FileOutputStream(path.toFile(), true);
     } catch (IOException e) {
       file.close();
       throw e;
     }
+    ByteSink.WORDS.set(waiting.bytes, 0, MAGIC);
+    ByteSink.WORDS.set(waiting.bytes, Long.BYTES, base);
+    waiting.length = HEADER;
   }
 
-  static boolean holds(long bytes) {
-    return bytes <= SIZE - BLOCKS;
+  boolean hasRoomFor(ByteSink block) {
+    return size + PREFIX + block.length < SIZE;
   }
 
-  void put(int at, ByteSink block) {
-    memory.position(BLOCKS + at);
-    memory.put(block.bytes, 0, block.length);
+  void add(ByteSink block) {
+    waiting.reserve(PREFIX);
+    waiting.varint('[');
+    BlockChain.U32.set(waiting.bytes, waiting.length, ~(block.length - BlockChain.FRAME));
+    waiting.length += Integer.BYTES;
+    waiting.add(block.bytes, 0, block.length);
+    waiting.varint(']');
   }
 
-  void commit(long logBytes, int tapeBytes) {
-    U64.setVolatile(memory, COMMIT, logBytes << BITS_OF_TAPE | tapeBytes);
+  /** Writes what was added, with one system call. */
+  void write() throws IOException {
+    out.write(waiting.bytes, 0, waiting.length);
+    size += waiting.length;
+    waiting.length = 0;
   }
 
-  /** Whether somebody has begun to seal the log. If not, they will see every earlier commit. */
-  boolean isTaken() {
-    return (long) U64.getVolatile(memory, TAKEN) != 0;
+  /** Whether nobody has taken it. Whoever seals the log will then see all that was written. */
+  boolean isOwn() throws IOException {
+    return file.length() == size;
   }
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (file) {
+      out.close();
+    }
   }
 }

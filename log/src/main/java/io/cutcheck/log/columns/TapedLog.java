@@ -9,49 +9,54 @@ import java.nio.file.Path;
 /**
  * Writes a column log that loses no ended event when its process is killed. Each event is encoded
  * twice: at once, as a block of its own on the {@link Tape}, and with the others when that is full.
+ * The file changes only under its lock, and only while there is a tape that tells where it may be
+ * torn.
  */
 public final class TapedLog implements Closeable {
+  private interface Change {
+    void make(RandomAccessFile file) throws IOException;
+  }
+
   private final Path path;
-
-  /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final RandomAccessFile file;
-
-  private final Tape tape;
   private final BlockEncoder encoder = new BlockEncoder();
   private final BlockChain atStart;
   private BlockChain inFile;
 
-  /** Goes on from the file's. Null while the tape has no block. */
+  /** Null while the file is whole. */
+  private Tape tape;
+
   private BlockChain onTape;
 
-  /** Starts a log in an empty file. Its initial state must come next. */
-  public static TapedLog start(Path emptyFile) throws IOException {
-    return new TapedLog(emptyFile, new BlockChain(BlockChain.header(0)), 0);
+  /**
+   * Starts a log in a file that has just been made. Any tape is that of a log which was deleted.
+   */
+  public static TapedLog start(Path log, ColumnReplay.Listener listener) throws IOException {
+    return LogLock.changing(
+        log,
+        file -> {
+          if (file.length() > 0) {
+            return new TapedLog(log, ColumnFile.reopen(log, file, listener));
+          }
+          TakenTape.take(log);
+          Files.deleteIfExists(Tape.beside(log));
+          return new TapedLog(log, new BlockChain(BlockChain.header(0)));
+        });
   }
 
   /** Goes on with a log, after showing the listener what it holds and taking away its end. */
   public static TapedLog resume(Path log, ColumnReplay.Listener listener) throws IOException {
-    ColumnFile.seal(log);
-    BlockChain chain = ColumnFile.reopen(log, listener);
-    return new TapedLog(log, chain, chain.bytes);
+    return new TapedLog(log, LogLock.changing(log, file -> ColumnFile.reopen(log, file, listener)));
   }
 
-  private TapedLog(Path path, BlockChain chain, long bytes) throws IOException {
+  private TapedLog(Path path, BlockChain chain) {
     this.path = path;
     atStart = chain;
     inFile = new BlockChain(chain);
-    file = new RandomAccessFile(path.toFile(), "rw");
-    try {
-      tape = Tape.create(path, bytes);
-    } catch (IOException e) {
-      file.close();
-      throw e;
-    }
   }
 
-  /** How many events it had when it was resumed. */
+  /** How many events it had when it was resumed, or -1 if its initial state must come next. */
   public long earlierEvents() {
-    return atStart.events;
+    return sizeAt(atStart) == 0 ? -1 : atStart.events;
   }
 
   /** Takes the description of each event. It is always the same object. */
@@ -61,88 +66,121 @@ public final class TapedLog implements Closeable {
 
   /** Makes the variables and maps that were described the initial state. */
   public void endInit() throws IOException {
-    file.write(BlockChain.header(0));
-    append(BlockPart.INIT, 0);
-    emptyTheTape();
-    requireOwn();
+    requireOwn(ifOwn(file -> appendAlone(file, BlockPart.INIT, 0)));
   }
 
   /** Makes what was described the next event. */
   public void endEvent() throws IOException {
-    requireOwn();
-    BlockChain committed = inFile;
-    if (onTape == null) {
-      inFile = new BlockChain(committed);
-      append(BlockPart.NONE, BlockChain.OPEN);
-      onTape = new BlockChain(inFile);
+    if (tape == null) {
+      requireOwn(ifOwn(this::startTape));
     }
-    long at = onTape.bytes - inFile.bytes;
     ByteSink block = encoder.encode(BlockPart.LAST, 0, onTape);
-    if (Tape.holds(at + block.length)) {
-      tape.put((int) at, block);
-      tape.commit(inFile.bytes, (int) at + block.length);
+    if (tape.hasRoomFor(block)) {
+      tape.add(block);
+      tape.write();
       encoder.block.nextEvent();
-    } else if (encoder.block.isOverfull()) {
-      append(BlockPart.ALL_BUT_LAST, 0);
-      tape.commit(inFile.bytes, 0);
-      append(BlockPart.LAST, 0);
-      emptyTheTape();
+      requireOwn(tape.isOwn());
     } else {
-      // Overwrites an open block of just now, since a kill may leave only one uncommitted.
-      inFile = committed;
-      append(BlockPart.ALL, 0);
-      emptyTheTape();
+      requireOwn(ifOwn(file -> appendAlone(file, BlockPart.LAST, 0)));
     }
-    requireOwn();
   }
 
-  /** Takes back every event since it was resumed. */
+  /** Takes back every event since it was resumed. A kill meanwhile may leave the log damaged. */
   public void rewind() throws IOException {
-    requireOwn();
-    inFile = new BlockChain(atStart);
-    emptyTheTape();
-    file.setLength(inFile.bytes);
+    requireOwn(
+        ifOwn(
+            file -> {
+              inFile = new BlockChain(atStart);
+              file.setLength(inFile.bytes);
+              removeTape();
+              encoder.block.clear();
+            }));
   }
 
   /** Moves the tape's events to the file, which is then whole without it. Only between events. */
   public void flush() throws IOException {
-    if (onTape != null && !tape.isTaken()) {
-      append(BlockPart.ALL_BUT_LAST, 0);
-      emptyTheTape();
+    if (tape != null && ifOwn(this::emptyTheTape)) {
+      encoder.block.clear();
     }
   }
 
-  /** Ends the log, unless somebody has sealed or resumed it. */
+  /** Ends the log, unless somebody has taken it over. */
   public void end() throws IOException {
-    flush();
-    if (!tape.isTaken()) {
-      append(BlockPart.NONE, BlockChain.END);
-      Files.deleteIfExists(Tape.beside(path));
-    }
+    ifOwn(file -> appendAlone(file, BlockPart.NONE, BlockChain.END));
   }
 
-  /** Lets go of the files, as a kill would. */
+  /** Lets go of the tape, as a kill would. */
   @Override
   public void close() throws IOException {
-    try (file) {
+    if (tape != null) {
       tape.close();
     }
   }
 
-  private void append(BlockPart part, int flags) throws IOException {
-    file.seek(inFile.bytes);
+  /** Makes the change under the lock, if the log is as this writer has left it. */
+  private boolean ifOwn(Change change) throws IOException {
+    return LogLock.changing(
+        path,
+        file -> {
+          boolean hasTape = Files.exists(Tape.beside(path));
+          boolean isOwn =
+              file.length() == sizeAt(inFile)
+                  && (tape == null ? !hasTape : hasTape && tape.isOwn());
+          if (isOwn) {
+            change.make(file);
+          }
+          return isOwn;
+        });
+  }
+
+  private void startTape(RandomAccessFile file) throws IOException {
+    tape = new Tape(path, inFile.bytes);
+    onTape = new BlockChain(inFile);
+    tape.add(encoder.encode(BlockPart.NONE, BlockChain.OPEN, onTape));
+    tape.add(encoder.encode(BlockPart.NONE, 0, onTape));
+    tape.write();
+    append(file, BlockPart.NONE, BlockChain.OPEN);
+  }
+
+  /** Moves the tape's events to the file, and adds a block after them. */
+  private void appendAlone(RandomAccessFile file, BlockPart part, int flags) throws IOException {
+    emptyTheTape(file);
+    tape = new Tape(path, sizeAt(inFile));
+    tape.write();
+    append(file, part, flags);
+    removeTape();
+    encoder.block.clear();
+  }
+
+  private void emptyTheTape(RandomAccessFile file) throws IOException {
+    if (tape != null) {
+      append(file, BlockPart.ALL_BUT_LAST, 0);
+      removeTape();
+    }
+  }
+
+  private void removeTape() throws IOException {
+    close();
+    tape = null;
+    Files.deleteIfExists(Tape.beside(path));
+  }
+
+  private void append(RandomAccessFile file, BlockPart part, int flags) throws IOException {
+    file.seek(sizeAt(inFile));
+    if (sizeAt(inFile) == 0) {
+      file.write(BlockChain.header(0));
+    }
     ByteSink block = encoder.encode(part, flags, inFile);
     file.write(block.bytes, 0, block.length);
   }
 
-  private void emptyTheTape() {
-    tape.commit(inFile.bytes, 0);
-    onTape = null;
-    encoder.block.clear();
+  /** The header is written with the first block. */
+  private static long sizeAt(BlockChain chain) {
+    return chain.bytes == BlockChain.HEADER ? 0 : chain.bytes;
   }
 
-  private void requireOwn() {
-    if (tape.isTaken()) {
+  private void requireOwn(boolean isOwn) {
+    if (!isOwn) {
       throw new IllegalStateException(path + " was sealed or resumed while it was being written");
     }
   }

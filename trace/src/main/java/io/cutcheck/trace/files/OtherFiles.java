@@ -47,7 +47,7 @@ public final class OtherFiles {
 
   private static final Pattern NAME_OF_AN_ARCHIVE =
       Pattern.compile(
-          "(?i)\\.(tar|tgz|tzst|txz|tbz2?|zip|7z|rar|gz|zst|xz|bz2|lz4|br)"
+          "(?i)\\.(tar|tgz|tzst|txz|tbz2?|zip|7z|rar|gz|(?<!\\.cut\\.)zst|xz|bz2|lz4|br)"
               + "(\\.(gpg|pgp|age|enc|asc|b64))?\\z");
 
   private static final Pattern ADDED_BY_THE_SYSTEM =

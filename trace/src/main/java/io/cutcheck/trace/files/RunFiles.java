@@ -116,6 +116,13 @@ public final class RunFiles implements Closeable {
       }
     }
     RejectedRun.throwIfAny(problems);
+    for (Archive.Entry file : ignored) {
+      if (standing != RunSource.Standing.STORED
+          && Tapes.isTape(file.path())
+          && file.folder().equals(home)) {
+        Tapes.requireSpent(file, entries);
+      }
+    }
     ignored.removeIf(this::isTapeOfALog);
     if (logs.isEmpty()) {
       String message = "no logs: no file is named <process>" + LogName.ENDINGS;
@@ -128,7 +135,7 @@ public final class RunFiles implements Closeable {
     }
   }
 
-  /** In a tar a tape is passed over, since its log says by itself that it is open. */
+  /** In a tar, a tape that is spent is passed over. */
   private boolean isTapeOfALog(Archive.Entry entry) {
     if (!Tapes.isTape(entry.path())) {
       return false;

@@ -1,13 +1,17 @@
 package io.cutcheck.trace.files;
 
+import static io.cutcheck.trace.files.TapeContent.FRAME_BYTES;
+
 import io.cutcheck.trace.Problem;
 import io.cutcheck.trace.RejectedRun;
 import io.cutcheck.trace.files.Archive.Entry;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -16,18 +20,17 @@ import org.apache.commons.io.input.BoundedInputStream;
  * A writer keeps a column log's last events in a tape beside it, which stays if the writer is
  * killed. In a folder the two are read as one file, so that it need not be sealed first.
  */
-final class Tapes {
+public final class Tapes {
   private static final String SUFFIX = ".tape";
 
-  /** 89 43 54 50 0D 0A 00, and the version. */
-  private static final long MAGIC = 0x01000a0d50544389L;
+  private static final int LOG_HEADER_BYTES = 9;
 
-  private static final int HEADER_BYTES = 24;
-  private static final int TAIL_BITS = 24;
+  /** A block's flags and its two counts of events take no more. */
+  private static final int COUNTS_BYTES = 21;
 
   private Tapes() {}
 
-  static boolean isTape(String path) {
+  public static boolean isTape(String path) {
     return path.endsWith(LogName.COLUMNS + SUFFIX);
   }
 
@@ -52,30 +55,120 @@ final class Tapes {
     return List.copyOf(byPath.values());
   }
 
-  private static Entry join(Entry log, Entry tape) throws IOException, RejectedRun {
-    var header = ByteBuffer.allocate(HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    if (tape.content() != null) {
-      try (InputStream in = tape.content().open()) {
-        in.readNBytes(header.array(), 0, HEADER_BYTES);
-      }
-    }
-    long commit = header.getLong(Long.BYTES);
-    long head = commit >>> TAIL_BITS;
-    long tail = commit & (1 << TAIL_BITS) - 1;
-    if (header.getLong(0) != MAGIC || tape.size() < HEADER_BYTES + tail) {
+  /** In a tar a log is read without its tape, so that must add nothing to it. */
+  static void requireSpent(Entry tape, List<Entry> files) throws IOException, RejectedRun {
+    var absent = new Entry(logOf(tape.path()), 0, InputStream::nullInputStream);
+    Entry log =
+        files.stream().filter(it -> it.path().equals(absent.path())).findAny().orElse(absent);
+    if (join(log, tape).size() > log.size() || log.size() == 0) {
       throw new RejectedRun(
           Problem.Code.TRUNCATED,
-          "is damaged, and may have held its log's last events",
-          tape.path());
+          "its last events lie in a tape, since its writer was not closed: seal the folder before"
+              + " packing it, or give the folder itself",
+          log.name());
     }
-    if (log.content() == null || log.size() < head) {
-      throw new RejectedRun(
-          Problem.Code.TRUNCATED, "is shorter than " + tape.path() + " says", log.path());
+  }
+
+  private static Entry join(Entry log, Entry tape) throws IOException, RejectedRun {
+    byte[] bytes = {0};
+    if (tape.content() != null) {
+      try (InputStream in = tape.content().open()) {
+        bytes = in.readNBytes(TapeContent.MOST_BYTES + 1);
+      }
     }
-    return new Entry(
-        log.path(),
-        head + tail,
-        () -> new SequenceInputStream(range(log, 0, head), range(tape, HEADER_BYTES, tail)));
+    if (TapeContent.lengthOf(bytes) == 0) {
+      return log;
+    }
+    TapeContent content = TapeContent.of(bytes).orElse(null);
+    if (content == null) {
+      throw truncated(tape, "is damaged, and may have held its log's last events");
+    }
+    if (log.content() == null || log.size() < content.base()) {
+      throw truncated(log, "is shorter than " + tape.name() + " says");
+    }
+    byte[] blocks = content.blocks();
+    long start = Math.max(content.base(), LOG_HEADER_BYTES);
+    long excess = Math.max(0, log.size() - start);
+    if (!isSpent(log, start, excess, blocks)) {
+      return new Entry(
+          log.path(),
+          content.base() + blocks.length,
+          () ->
+              new SequenceInputStream(
+                  range(log, 0, content.base()), new ByteArrayInputStream(blocks)));
+    }
+    long onTape = eventsIn(new ByteArrayInputStream(blocks), blocks.length, Long.MAX_VALUE);
+    try (InputStream in = range(log, start, excess)) {
+      if (eventsIn(in, excess, onTape) < onTape) {
+        throw truncated(log, "is not continued by " + tape.name() + "; copy both again");
+      }
+    }
+    return log;
+  }
+
+  /** Whether the file has a whole block, after the tape's base, that is not the tape's. */
+  private static boolean isSpent(Entry log, long start, long excess, byte[] blocks)
+      throws IOException {
+    if (excess == 0) {
+      return false;
+    }
+    byte[] found;
+    try (InputStream in = range(log, start, excess)) {
+      found = in.readNBytes(blocks.length + FRAME_BYTES);
+    }
+    int at = 0;
+    while (at + FRAME_BYTES <= found.length) {
+      long end = at + FRAME_BYTES + lengthAt(found, at);
+      if (end > excess) {
+        break;
+      }
+      if (end > Math.min(blocks.length, found.length)
+          || !Arrays.equals(found, at, (int) end, blocks, at, (int) end)) {
+        return true;
+      }
+      at = (int) end;
+    }
+    return false;
+  }
+
+  /**
+   * The log's events up to the last whole one of these blocks, or up to the first that has enough.
+   */
+  private static long eventsIn(InputStream blocks, long length, long enough) throws IOException {
+    long events = 0;
+    long left = length;
+    while (events < enough && left >= FRAME_BYTES) {
+      byte[] frame = blocks.readNBytes(FRAME_BYTES);
+      long body = frame.length < FRAME_BYTES ? left : lengthAt(frame, 0);
+      left -= FRAME_BYTES + body;
+      if (left >= 0) {
+        byte[] counts = blocks.readNBytes((int) Math.min(body, COUNTS_BYTES));
+        blocks.skipNBytes(body - counts.length);
+        events = sumOfCounts(counts);
+      }
+    }
+    return events;
+  }
+
+  /** The two varints after a block's flags are the events before it and in it. */
+  private static long sumOfCounts(byte[] body) {
+    long sum = 0;
+    int shift = 0;
+    int ended = 0;
+    for (int at = 1; at < body.length && ended < 2; at++) {
+      sum += (body[at] & 0x7FL) << shift;
+      shift = body[at] < 0 ? shift + 7 : 0;
+      ended += body[at] < 0 ? 0 : 1;
+    }
+    return sum;
+  }
+
+  private static long lengthAt(byte[] bytes, int at) {
+    return Integer.toUnsignedLong(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(at));
+  }
+
+  private static RejectedRun truncated(Entry file, String why) {
+    return new RejectedRun(Problem.Code.TRUNCATED, why, file.name());
   }
 
   private static InputStream range(Entry file, long from, long length) throws IOException {

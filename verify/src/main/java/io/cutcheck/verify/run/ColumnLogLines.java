@@ -9,7 +9,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32;
 
@@ -18,24 +17,13 @@ import java.util.zip.CRC32;
  * shares nothing with the engine's decoder or with any encoder.
  */
 final class ColumnLogLines {
-  private static final int TAPE_HEADER = 24;
   private static final int MOST_WEIGHT = 8 << 20;
 
   private ColumnLogLines() {}
 
   /** The log that a writer which has not closed it has written so far. */
   static InputStream withTape(byte[] log, byte[] tape) throws IOException {
-    require(
-        tape.length >= TAPE_HEADER
-            && HexFormat.of().formatHex(tape, 0, 8).equals("894354500d0a0001"),
-        "its tape has a wrong header");
-    long commit = ByteBuffer.wrap(tape).order(LITTLE_ENDIAN).getLong(8);
-    long ofLog = commit >>> 24;
-    int ofTape = (int) commit & 0xFFFFFF;
-    require(ofLog <= log.length && ofTape <= tape.length - TAPE_HEADER, "it or its tape is short");
-    byte[] whole = Arrays.copyOf(log, (int) ofLog + ofTape);
-    System.arraycopy(tape, TAPE_HEADER, whole, (int) ofLog, ofTape);
-    return new ByteArrayInputStream(whole);
+    return new ByteArrayInputStream(TapedBytes.of(log, tape));
   }
 
   static void read(InputStream in, LogFiles.LogReader reader) throws IOException, MisreadLogs {

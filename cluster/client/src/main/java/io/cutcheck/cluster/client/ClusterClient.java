@@ -424,6 +424,14 @@ public final class ClusterClient implements AutoCloseable {
     json(servers.send(pinned ? "PUT" : "DELETE", runPath(run) + "/pin", noBody()));
   }
 
+  /** The cluster's nodes. Empty for a token with prefixes, which is not shown them. */
+  public Optional<JsonNode> nodes() throws IOException, InterruptedException {
+    var response = servers.send("GET", "/v1/cluster", noBody());
+    return response.statusCode() == 403
+        ? Optional.empty()
+        : Optional.of(json(response).path("nodes"));
+  }
+
   /** Any call that answers with a JSON object, such as {@code /v1/cluster}. */
   public ObjectNode get(String path) throws IOException, InterruptedException {
     return json(servers.send("GET", path, noBody()));

@@ -1,0 +1,83 @@
+//! The files that get a run rejected, since an event or a whole log is missing from it.
+
+use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process;
+use std::sync::{Mutex, PoisonError};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use crate::with_ending;
+
+pub const LACKS_AN_EVENT: &str = ".jsonl.lacks-an-event";
+pub const UNSTARTED: &str = " could not be started.jsonl";
+
+/// The marks that this program has left: its id, the log's stem, and the mark. No other may be removed.
+static OWN: Mutex<Vec<(u32, PathBuf, PathBuf)>> = Mutex::new(Vec::new());
+
+pub fn exists(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
+
+/// Fails if the mark exists. A symbolic link takes no descriptor, and a hard one no inode.
+fn make(mark: &Path, log: &Path) -> bool {
+    File::options()
+        .write(true)
+        .create_new(true)
+        .open(mark)
+        .is_ok()
+        || symlink("nowhere", mark).is_ok()
+        || fs::hard_link(log, mark).is_ok()
+}
+
+pub fn mark_incomplete(log: &Path) {
+    let mark = with_ending(&log.with_extension(""), LACKS_AN_EVENT);
+    if !make(&mark, log) && !exists(&mark) {
+        let _ = fs::rename(log, mark); // That needs no room at all.
+    }
+}
+
+/// No process can have such a name, so the run is rejected.
+pub fn mark_unstarted(stem: &Path) {
+    let mut own = OWN.lock().unwrap_or_else(PoisonError::into_inner);
+    let id = process::id();
+    if own
+        .iter()
+        .any(|it| it.0 == id && it.1 == stem && exists(&it.2))
+    {
+        return;
+    }
+    let other = stem.parent().and_then(any_log_in);
+    let now = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default();
+    for token in [String::new(), format!(" ({id}-{})", now.as_nanos())] {
+        let mark = with_ending(stem, &(token + UNSTARTED));
+        if make(&mark, other.as_deref().unwrap_or(stem)) {
+            own.retain(|it| it.0 != id || it.1 != stem);
+            own.push((id, stem.to_owned(), mark));
+            return;
+        }
+    }
+    if let Some(log) = other {
+        mark_incomplete(&log);
+    }
+}
+
+pub fn unmark_unstarted(stem: &Path) {
+    let mut own = OWN.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(at) = own
+        .iter()
+        .position(|it| it.0 == process::id() && it.1 == stem)
+    {
+        let _ = fs::remove_file(own.swap_remove(at).2);
+    }
+}
+
+fn any_log_in(folder: &Path) -> Option<PathBuf> {
+    let mut paths = fs::read_dir(folder).ok()?.flatten().map(|file| file.path());
+    paths.find(|path| {
+        path.extension()
+            .map_or(false, |ending| ending == "cut" || ending == "jsonl")
+    })
+}
