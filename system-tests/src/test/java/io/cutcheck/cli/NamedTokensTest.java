@@ -287,6 +287,9 @@ class NamedTokensTest {
     }
     assertThat(teams.getFirst().command("delete", "batch", "red-1").err())
         .contains("begin with blue");
+    Ran rows = teams.getFirst().command("select", "true for p in procs", "--batch", "blue-1");
+    assertThat(rows.exit()).as(rows.err()).isZero();
+    assertThat(rows.out()).contains("\"blue-");
 
     String reader = create("two-teams", "--role=read", "--prefix=red", "--prefix=blue");
     assertThat(read("/v1/batches", reader).findValuesAsText("name"))
