@@ -114,9 +114,20 @@ def test_a_tape_that_the_log_has_outgrown_hides_nothing(run, language, killed):
     _, tape, _ = killed
     run.play("go", [say("resume", "a"), *events(4, 5), "close"])
     leave(run, (run.folder / "a.cut").read_bytes(), tape)
-    assert values_of(run.lines()) == [1, 2, 3, 4, 5]
-    run.assert_audited()
+    assert "older than its log" in (done := run.check()).stdout + done.stderr and done.returncode == 2
+    assert "earlier copy" in run.answers(language, ["seal"])[0]
+    (run.folder / "a.cut.tape").unlink()
     assert sealed_length(run, language) == 6
+
+
+def test_one_whose_writer_was_killed_right_after_a_flush_is_spent(run, language, killed):
+    _, tape, _ = killed
+    shutil.rmtree(run.folder)
+    run.play("go", [say("open", "a"), *events(1, 3), "close"])
+    leave(run, (run.folder / "a.cut").read_bytes()[:-13], tape)
+    assert values_of(run.lines()) == [1, 2, 3]
+    run.assert_audited()
+    assert sealed_length(run, language) == 3
 
 
 def test_a_tape_of_4_0_is_read_whole_and_its_sealing_is_refused_with_the_way_out(run, language, killed):
@@ -136,7 +147,8 @@ def test_a_damaged_log_or_tape_is_refused_and_kept(run, language, killed):
     def flipped(data, at):
         return data[:at] + bytes([data[at] ^ 1]) + data[at + 1:]
 
-    damages = [(log[:21], tape), (flipped(log, 20), tape), (log, tape[:40]), (log, tape[:12])]
+    stale = tape[:8] + bytes(8)
+    damages = [(whole, stale), (log[:21], tape), (flipped(log, 20), tape), (log, tape[:40]), (log, tape[:12])]
     # The header, and then each part of the first event's record.
     for damaged in damages + [(log, flipped(tape, at)) for at in (0, 8, 11, 54, 56, 60, 64, 70, len(tape) - 1)]:
         leave(run, *damaged)

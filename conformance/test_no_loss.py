@@ -24,8 +24,8 @@ class Story:
     def __init__(self, run, languages, rng, has_faults):
         self.run, self.languages, self.rng, self.has_faults = run, languages, rng, has_faults
         self.copy = run.folder.with_name(run.folder.name + "-copy")
-        self.deletes = rng.random() < 0.5
-        self.copy_may_be_stale = has_faults
+        self.deletes = rng.random() < 0.7
+        self.copy_may_be_stale = has_faults or not self.deletes
         self.writers = {}
         self.labels = (f"e{n}" for n in itertools.count())
         self.returned = set()

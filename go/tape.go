@@ -96,8 +96,8 @@ func parseTape(log string, data []byte) (t tape, err error) {
 	return t, nil
 }
 
-// join says how many of the file's bytes count, and which blocks follow them. Once the file has a
-// whole block that is not the tape's, the tape is spent.
+// join says how many of the file's bytes count, and which blocks follow them. The tape is spent if
+// the file ends with one whole block that is not the tape's, and stale if more follows that.
 func (t tape) join(file *os.File, size int64) (ofFile int64, tail []byte, err error) {
 	start := t.base
 	if start == 0 {
@@ -115,6 +115,9 @@ func (t tape) join(file *os.File, size int64) (ofFile int64, tail []byte, err er
 			break
 		}
 		if end > int64(len(t.blocks)) || !bytes.Equal(found[at:end], t.blocks[at:end]) {
+			if start+end != size {
+				return 0, nil, damaged(file.Name())
+			}
 			return size, nil, nil
 		}
 		at = end
@@ -133,5 +136,5 @@ func eventsAfter(body []byte) int64 {
 }
 
 func damaged(log string) error {
-	return fmt.Errorf("%s is damaged or cut short, or its tape is damaged or missing", log)
+	return fmt.Errorf("%s is damaged or cut short, or its tape is damaged or missing, or is left over from an earlier copy and must be removed", log)
 }

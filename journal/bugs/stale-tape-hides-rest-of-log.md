@@ -14,12 +14,12 @@ The reader cut the file where the tape said, whatever followed.
 
 ## Fix
 
-A tape is spent once the file has a whole block after the tape's base that is not the tape's. The file then counts alone, and must have at least the tape's number of events. The engine, the checker and the four sealers have this one rule, and the first two apply it to 4.0's tapes too.
+After a tape's blocks the file may have one other whole block, as a kill just after a flush leaves. The file then counts alone, and must have at least the tape's number of events. Anything more rejects the run, and the message says to remove the tape. The engine, the checker and the four sealers have this one rule, and the first two apply it to 4.0's tapes too.
 
 ## Test
 
-`ColumnLogTest.aTapeCountsUntilItsLogHasGoneBeyondIt`; `conformance/test_kills.py`: `test_a_tape_that_the_log_has_outgrown_hides_nothing`.
+`ColumnLogTest.aTapeContinuesItsLogOrIsJustSpentOrRejectsTheRun`; `conformance/test_kills.py`: `test_a_tape_that_the_log_has_outgrown_hides_nothing`.
 
 ## Cost
 
-A tape is read into memory, at most 256 KiB.
+A folder that is gathered twice without deleting may be rejected until its old tapes are removed. A tape is read into memory, at most 256 KiB.

@@ -22,7 +22,7 @@ _LOG_HEADER = 9
 
 class DamagedLog(OSError):
     def __init__(self, log: Path) -> None:
-        super().__init__(f"{log} is damaged or cut short, or its tape is damaged or missing")
+        super().__init__(f"{log} is damaged or cut short, or its tape is damaged or missing, or is left over from an earlier copy and must be removed")
 
 
 def tape_of(log: Path) -> Path:
@@ -71,6 +71,8 @@ def join(log: Path, file: BinaryIO, tape: bytes) -> tuple[int, bytes, int]:
     shared = 0
     while len(frame := file.read(_FRAME)) == _FRAME and (end := at + _FRAME + _LENGTH.unpack_from(frame)[0]) <= size:
         if shared == len(blocks) or frame + file.read(end - at - _FRAME) != blocks[shared]:
+            if end != size:
+                raise DamagedLog(log)
             return size, b"", events  # The tape is spent.
         at, shared = end, shared + 1
     return base + at - start, b"".join(blocks[shared:]), events

@@ -56,7 +56,7 @@ pub struct Walk {
 pub fn seal_log(path: &Path, mut file: &File, size: u64) -> io::Result<Walk> {
     let damaged = || {
         refusal(format!(
-            "{} is damaged or cut short, or its tape is damaged or missing",
+            "{} is damaged or cut short, or its tape is damaged or missing, or is left over from an earlier copy and must be removed",
             path.display()
         ))
     };
@@ -66,7 +66,7 @@ pub fn seal_log(path: &Path, mut file: &File, size: u64) -> io::Result<Walk> {
         (size, &[][..])
     } else {
         content = tape::Content::of(&bytes, size).ok_or_else(damaged)?;
-        content.join(file, size)?
+        content.join(file, size)?.ok_or_else(damaged)?
     };
     file.rewind()?;
     let whole = BufReader::new(file.take(of_file).chain(tail));

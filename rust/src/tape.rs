@@ -123,9 +123,9 @@ impl Content {
         (base <= log_size).then_some(content)
     }
 
-    /// How many of the file's bytes count, and the blocks that follow them. Once the file has a
-    /// whole block that is not the tape's, the tape is spent.
-    pub fn join(&self, file: &File, size: u64) -> io::Result<(u64, &[u8])> {
+    /// How many of the file's bytes count, and the blocks that follow them. The tape is spent if
+    /// the file ends with one whole block that is not the tape's. None if more follows that.
+    pub fn join(&self, file: &File, size: u64) -> io::Result<Option<(u64, &[u8])>> {
         let start = self.base.max(HEADER.len() as u64);
         let excess = size.saturating_sub(start) as usize;
         let mut found = vec![0; excess.min(self.blocks.len() + FRAME)];
@@ -137,11 +137,11 @@ impl Content {
                 break;
             }
             if end > self.blocks.len() || found[at..end] != self.blocks[at..end] {
-                return Ok((size, &[]));
+                return Ok((end == excess).then_some((size, &[])));
             }
             at = end;
         }
-        Ok((self.base + at as u64, &self.blocks[at..]))
+        Ok(Some((self.base + at as u64, &self.blocks[at..])))
     }
 }
 

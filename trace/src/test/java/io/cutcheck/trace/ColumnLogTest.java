@@ -214,7 +214,7 @@ class ColumnLogTest {
   }
 
   @Test
-  void aTapeCountsUntilItsLogHasGoneBeyondIt() throws Exception {
+  void aTapeContinuesItsLogOrIsJustSpentOrRejectsTheRun() throws Exception {
     byte[] taped = logOf("040001 00 00 / 000101 00 00 / 000201 00 00");
     byte[] open = Arrays.copyOf(taped, 22);
     var records = ByteBuffer.allocate(16 + 3 * 19).order(ByteOrder.LITTLE_ENDIAN);
@@ -231,8 +231,10 @@ class ColumnLogTest {
     for (RunSource stale :
         List.of(
             run("a.cut", closed, "a.cut.tape", tape), tarOf("a.cut", closed, "a.cut.tape", tape))) {
-      assertThat(Traces.read(stale).events().count()).isEqualTo(8);
+      assertThat(TestRuns.rejection(stale)).containsExactly("truncated a.cut.tape:0");
     }
+    RunSource flushed = run("a.cut", logOf("040001 00 00 / 000107 00 00"), "a.cut.tape", tape);
+    assertThat(Traces.read(flushed).events().count()).isEqualTo(8);
     byte[] earlier = logOf("020001 00 00");
     assertThat(TestRuns.rejection(run("a.cut", earlier, "a.cut.tape", tape)))
         .containsExactly("truncated a.cut:0");

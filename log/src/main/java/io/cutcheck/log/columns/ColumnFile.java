@@ -141,7 +141,9 @@ public final class ColumnFile {
   static void require(Path path, boolean isSound) {
     if (!isSound) {
       throw new IllegalStateException(
-          path + " is damaged or cut short, or its tape is damaged or missing");
+          path
+              + " is damaged or cut short, or its tape is damaged or missing"
+              + ", or is left over from an earlier copy and must be removed");
     }
   }
 }

@@ -59,7 +59,7 @@ final class TakenTape {
     ColumnFile.require(log, magic == Tape.MAGIC);
     long base = (long) ByteSink.WORDS.get(tape, Long.BYTES);
     ColumnFile.require(log, base >= 0 && base <= ofFile);
-    join(file, base, blocksOf(log, tape));
+    join(log, file, base, blocksOf(log, tape));
   }
 
   private byte[] blocksOf(Path log, byte[] tape) {
@@ -82,8 +82,8 @@ final class TakenTape {
     return blocks.toByteArray();
   }
 
-  /** Once the file has a whole block that is not the tape's, the tape is spent. */
-  private void join(RandomAccessFile file, long base, byte[] blocks) throws IOException {
+  /** The tape is spent if the file ends with one whole block that is not the tape's. */
+  private void join(Path log, RandomAccessFile file, long base, byte[] blocks) throws IOException {
     long start = Math.max(base, BlockChain.HEADER);
     long excess = Math.max(0, ofFile - start);
     byte[] found = new byte[(int) Math.min(excess, blocks.length + BlockChain.FRAME)];
@@ -96,6 +96,7 @@ final class TakenTape {
         break;
       }
       if (end > blocks.length || !Arrays.equals(found, at, (int) end, blocks, at, (int) end)) {
+        ColumnFile.require(log, end == excess);
         return;
       }
       at = (int) end;

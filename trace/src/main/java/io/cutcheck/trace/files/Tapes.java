@@ -89,7 +89,8 @@ public final class Tapes {
     byte[] blocks = content.blocks();
     long start = Math.max(content.base(), LOG_HEADER_BYTES);
     long excess = Math.max(0, log.size() - start);
-    if (!isSpent(log, start, excess, blocks)) {
+    long beyond = endOfFirstOtherBlock(log, start, excess, blocks);
+    if (beyond < 0) {
       return new Entry(
           log.path(),
           content.base() + blocks.length,
@@ -97,20 +98,25 @@ public final class Tapes {
               new SequenceInputStream(
                   range(log, 0, content.base()), new ByteArrayInputStream(blocks)));
     }
-    long onTape = eventsIn(new ByteArrayInputStream(blocks), blocks.length, Long.MAX_VALUE);
+    if (beyond < excess) {
+      throw truncated(
+          tape,
+          "is older than its log, as when a folder is copied twice to one place: remove it, and"
+              + " copy with --delete");
+    }
     try (InputStream in = range(log, start, excess)) {
-      if (eventsIn(in, excess, onTape) < onTape) {
-        throw truncated(log, "is not continued by " + tape.name() + "; copy both again");
+      if (eventsIn(in, excess) < eventsIn(new ByteArrayInputStream(blocks), blocks.length)) {
+        throw truncated(log, "is not continued by " + tape.name() + "; copy both again, in full");
       }
     }
     return log;
   }
 
-  /** Whether the file has a whole block, after the tape's base, that is not the tape's. */
-  private static boolean isSpent(Entry log, long start, long excess, byte[] blocks)
+  /** Counted from the start, for a whole block of the file that is not the tape's. Or else -1. */
+  private static long endOfFirstOtherBlock(Entry log, long start, long excess, byte[] blocks)
       throws IOException {
     if (excess == 0) {
-      return false;
+      return -1;
     }
     byte[] found;
     try (InputStream in = range(log, start, excess)) {
@@ -124,20 +130,18 @@ public final class Tapes {
       }
       if (end > Math.min(blocks.length, found.length)
           || !Arrays.equals(found, at, (int) end, blocks, at, (int) end)) {
-        return true;
+        return end;
       }
       at = (int) end;
     }
-    return false;
+    return -1;
   }
 
-  /**
-   * The log's events up to the last whole one of these blocks, or up to the first that has enough.
-   */
-  private static long eventsIn(InputStream blocks, long length, long enough) throws IOException {
+  /** The log's events up to the last whole one of these blocks. */
+  private static long eventsIn(InputStream blocks, long length) throws IOException {
     long events = 0;
     long left = length;
-    while (events < enough && left >= FRAME_BYTES) {
+    while (left >= FRAME_BYTES) {
       byte[] frame = blocks.readNBytes(FRAME_BYTES);
       long body = frame.length < FRAME_BYTES ? left : lengthAt(frame, 0);
       left -= FRAME_BYTES + body;

@@ -34,7 +34,15 @@ final class TapedBytes {
     if (whole <= joined.length && Arrays.equals(log, 0, whole, joined, 0, whole)) {
       return joined;
     }
-    require(eventsIn(log) >= eventsIn(joined), "its tape does not continue it");
+    int last = 9;
+    while (last + 8 + u32(log, last) < whole) {
+      last += 8 + (int) u32(log, last);
+    }
+    boolean addsOneBlock =
+        last == 9 || last <= joined.length && Arrays.equals(log, 0, last, joined, 0, last);
+    require(
+        whole == log.length && addsOneBlock && eventsIn(log) >= eventsIn(joined),
+        "its tape does not continue it");
     return log;
   }
 
