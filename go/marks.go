@@ -20,13 +20,13 @@ var (
 	ownMarksLock sync.Mutex
 )
 
-// makeMark fails if the mark exists. A symbolic link takes no descriptor, and a hard one no inode.
+// makeMark fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one.
 func makeMark(mark, log string) bool {
 	file, err := os.OpenFile(mark, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err == nil {
 		_ = file.Close()
 	}
-	return err == nil || os.Symlink("nowhere", mark) == nil || os.Link(log, mark) == nil
+	return err == nil || os.Link(log, mark) == nil || os.Symlink("nowhere", mark) == nil
 }
 
 func exists(path string) bool {

@@ -14,7 +14,7 @@ The mark needed a descriptor too. Without an inode no library could leave one.
 
 ## Fix
 
-Each library makes its marks in one function: a file, else a symbolic link, else a hard link. If all fail, a log of the folder is renamed to a mark.
+Each library makes its marks in one function: a file, else a hard link to a log, else a symbolic link. If all fail, a log of the folder is renamed to a mark.
 
 ## Test
 

@@ -19,14 +19,14 @@ class Overtaken(OSError):
 
 
 def _make_mark(mark: Path, log: Path) -> None:
-    """Fails if the mark exists. A symbolic link takes no descriptor, and a hard one no inode."""
+    """Fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one."""
     try:
         mark.touch(exist_ok=False)
     except OSError:
         try:
-            mark.symlink_to("nowhere")
-        except OSError:
             os.link(log, mark)
+        except OSError:
+            mark.symlink_to("nowhere")
 
 
 def mark_incomplete(log):

@@ -19,15 +19,15 @@ pub fn exists(path: &Path) -> bool {
     path.symlink_metadata().is_ok()
 }
 
-/// Fails if the mark exists. A symbolic link takes no descriptor, and a hard one no inode.
+/// Fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one.
 fn make(mark: &Path, log: &Path) -> bool {
     File::options()
         .write(true)
         .create_new(true)
         .open(mark)
         .is_ok()
-        || symlink("nowhere", mark).is_ok()
         || fs::hard_link(log, mark).is_ok()
+        || symlink("nowhere", mark).is_ok()
 }
 
 pub fn mark_incomplete(log: &Path) {

@@ -20,9 +20,10 @@ final class Marks {
       Files.createFile(mark);
     } catch (IOException perhapsNoDescriptor) {
       try {
-        Files.createSymbolicLink(mark, Path.of("nowhere"));
-      } catch (IOException perhapsNoInode) {
         Files.createLink(mark, log);
+      } catch (IOException perhapsNoLog) {
+        // This comes last, since a copy may skip it.
+        Files.createSymbolicLink(mark, Path.of("nowhere"));
       }
     }
   }
