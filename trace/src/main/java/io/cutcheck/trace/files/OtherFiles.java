@@ -47,7 +47,7 @@ public final class OtherFiles {
 
   private static final Pattern NAME_OF_AN_ARCHIVE =
       Pattern.compile(
-          "(?i)\\.(tar|tgz|tzst|txz|tbz2?|zip|7z|rar|gz|(?<!\\.cut\\.)zst|xz|bz2|lz4|br)"
+          "(?i)\\.(tar|tgz|tzst|txz|tbz2?|zip|7z|rar|gz|zst|xz|bz2|lz4|br)"
               + "(\\.(gpg|pgp|age|enc|asc|b64))?\\z");
 
   private static final Pattern ADDED_BY_THE_SYSTEM =
@@ -90,7 +90,7 @@ public final class OtherFiles {
 
   /** Whether it is empty, and not by its name an archive that has lost what it held. */
   public static boolean isBlank(String path, long size) {
-    return size == 0 && !NAME_OF_AN_ARCHIVE.matcher(path).find();
+    return size == 0 && evidenceInName(path).isEmpty();
   }
 
   /** A few characters that break the rule as this file does. Empty if it keeps the rule. */
@@ -98,8 +98,11 @@ public final class OtherFiles {
     return evidenceIn(file, () -> {}).or(() -> evidenceInName(path));
   }
 
+  /** A name that is like a log's has a warning of its own. */
   private static Optional<String> evidenceInName(String path) {
-    return NAME_OF_AN_ARCHIVE.matcher(path).find() ? Optional.of(BY_NAME) : Optional.empty();
+    return NAME_OF_AN_ARCHIVE.matcher(path).find() && !Archive.matters(path)
+        ? Optional.of(BY_NAME)
+        : Optional.empty();
   }
 
   private static boolean mayHoldLogs(byte[] decoded) {
