@@ -6,8 +6,10 @@
 
 **Cause.** Each calculation got its own list of a column's values, on both sides, with no meter and no safe point.
 
-**Fix.** A column's first list is free, since it is no larger than the run. Further ones draw on the allowance of the question's derived variables, mostly for their memory. Each list passes a safe point.
+**Fix.** `ListingAllowance` charges each value that is read, calculated or kept, and passes a safe point. Each column that a question reads adds enough for four whole lists of it.
+
+The first fix made a column's first list free, and charged the others to an allowance that grew with the events. An independent test of it broke both halves: a long calculation in the first list was still free, and two plain `distinct`s were `incomplete` on a run with 16 messages an event.
 
 **Test.** `FreeWorkTest`.
 
-**Cost.** A question that keeps more than about 200,000 further values, and four for each event, is `incomplete`.
+**Cost.** A question that keeps more than about 200,000 values, and four times those of its columns, is `incomplete`.

@@ -8,6 +8,8 @@
 
 **Fix.** When the suite is read, such a question is marked as unbounded if any file above it states a skew.
 
+An independent test of that found a new false pass: `timed` is false without a bound, so an included `timed and …` passed. Such a question now has its suite refused, like one with `before`.
+
 **Test.** `SkewOptionTest` tries each top line, two depths, `--skew` and a bundle.
 
 **Cost.** Some runs that passed now fail, also by cuts that the suite's bound would exclude. A suite that a cluster has stored must be sent again.

@@ -8,6 +8,7 @@
 
 **Fix.** `Assumptions` names them. A pass under another skew than the stated one is decided again under that, and exits with 3 if it fails there. It is no refusal, since the verdict is true as it stands.
 Calling every such verdict "in part" was the other choice. But that still exits with 0 on the hidden failure, and fails `--strict` where nothing is hidden.
+An independent test of the fix hid a failure as an `invalid` under a skew that contradicts the logs, so that is decided again too.
 
 **Test.** `VerifyTrustTest`.
 

@@ -4,6 +4,7 @@ import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.detect.loops.Deriver;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.ListingAllowance;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.fit.DerivedFit;
 import io.cutcheck.query.meter.Meter;
@@ -36,24 +37,24 @@ final class AddedRuns {
   static Trace of(Run logged, Question question, SafePoint safePoint, boolean hasSpareThread) {
     Run run = logged;
     Additions additions = question.query().additions();
-    Meter meter = Meter.of(Additions.mostSteps(logged.events()), safePoint);
     if (!additions.derived().isEmpty()) {
       DerivedFit.require(question, run.trace());
-      run = derived(logged, question, meter, hasSpareThread);
+      run = derived(logged, question, safePoint, hasSpareThread);
     }
     if (additions.counted().isEmpty()) {
       return run.trace();
     }
     var own = new AddedColumns(run.trace());
-    Meter second = meter.forOtherThread(meter.remaining());
-    Deriver.listValues(additions, own, meter);
-    return agreed(own.build(), DerivedColumns.listValues(run, additions, second), question).trace();
+    Deriver.listValues(additions, own, new ListingAllowance(safePoint));
+    var second = DerivedColumns.listValues(run, additions, new ListingAllowance(safePoint));
+    return agreed(own.build(), second, question).trace();
   }
 
   /** The engine's failure comes first, whichever of them has met its own sooner. */
-  private static Run derived(Run logged, Question question, Meter meter, boolean hasSpareThread) {
-    long steps = meter.remaining();
-    SafePoint its = hasSpareThread ? SafePoint.ON_INTERRUPT : meter.safePoint();
+  private static Run derived(
+      Run logged, Question question, SafePoint safePoint, boolean hasSpareThread) {
+    long steps = Additions.mostSteps(logged.events());
+    SafePoint its = hasSpareThread ? SafePoint.ON_INTERRUPT : safePoint;
     var second =
         new FutureTask<>(() -> DerivedColumns.derive(logged, question, Meter.of(steps, its)));
     if (hasSpareThread && logged.events() >= LEAST_EVENTS_FOR_A_THREAD) {
@@ -61,7 +62,7 @@ final class AddedRuns {
     }
     try {
       var own = new AddedColumns(logged.trace());
-      Deriver.derive(question, own, meter);
+      Deriver.derive(question, own, Meter.of(steps, safePoint));
       Trace built = own.build();
       second.run(); // Unless it has begun.
       return agreed(built, second.get(), question);

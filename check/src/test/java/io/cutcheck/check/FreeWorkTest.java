@@ -37,6 +37,23 @@ class FreeWorkTest {
   }
 
   @Test
+  void thatAllowanceGrowsWithTheColumnAndNotWithTheEvents() throws Exception {
+    String sends =
+        IntStream.range(0, 300_000)
+            .mapToObj(
+                n ->
+                    (n % 1000 == 0 ? "]}\n{\"send\":[" : ",")
+                        + "{\"id\":\"m%d\",\"to\":\"a\",\"data\":{\"txn\":%1$d}}".formatted(n))
+            .collect(joining("", "{\"send\":[", "]}"));
+    var checker = new Checker(Traces.read(RunSource.ofLogs("run", Map.of("a.jsonl", sends))));
+    String both =
+        "possibly false and distinct(m.txn for m in sent) + distinct(m.txn%s for m in sent) > 3";
+    assertThat(
+            checker.check(Question.adHoc(both.formatted(" % 16")), CheckOptions.DEFAULT).status())
+        .isEqualTo(Status.NEVER_HELD);
+  }
+
+  @Test
   void listingThemCanBeStopped() throws Exception {
     var checker = new Checker(pingPong(20_000));
     assertThatThrownBy(
@@ -49,6 +66,15 @@ class FreeWorkTest {
         .isInstanceOf(CancellationException.class);
   }
 
+  @Test
+  void derivedVariablesPayForTheValuesThatTheyKeep() throws Exception {
+    var checker = new Checker(pingPong(20_000));
+    assertThat(checker.check(reading(20, "e.x * %d"), CheckOptions.DEFAULT).status())
+        .isEqualTo(Status.NEVER_HELD);
+    assertThat(checker.check(reading(120, "e.x * %d"), CheckOptions.DEFAULT).status())
+        .isEqualTo(Status.INCOMPLETE);
+  }
+
   /** Safe points come at even distances of counted work, so their number measures it. */
   @Test
   @Tag("long")
@@ -58,19 +84,7 @@ class FreeWorkTest {
   }
 
   private static long safePointsOf(int rules, Trace trace) throws SuiteError {
-    String derived =
-        IntStream.range(0, rules)
-            .mapToObj(
-                n ->
-                    "[derive.d%d]\ninit = 0\nstep = '%s'\n"
-                        .formatted(n, HARD_RULE.formatted(n + 2)))
-            .collect(joining());
-    String sum =
-        IntStream.range(0, rules).mapToObj("proc(\"a\").d%d"::formatted).collect(joining(" + "));
-    Question question =
-        Suite.parse(derived + "[q]\nbudget = 0\nquery = 'possibly false and " + sum + " > 3'")
-            .questions()
-            .getFirst();
+    Question question = reading(rules, HARD_RULE);
     var reached = new AtomicLong();
     assertThat(
             new Checker(trace)
@@ -78,6 +92,19 @@ class FreeWorkTest {
                 .status())
         .isEqualTo(Status.NEVER_HELD);
     return reached.get();
+  }
+
+  private static Question reading(int rules, String rule) throws SuiteError {
+    String derived =
+        IntStream.range(0, rules)
+            .mapToObj(
+                n -> "[derive.d%d]\ninit = 0\nstep = '%s'\n".formatted(n, rule.formatted(n + 2)))
+            .collect(joining());
+    String sum =
+        IntStream.range(0, rules).mapToObj("proc(\"a\").d%d"::formatted).collect(joining(" + "));
+    return Suite.parse(derived + "[q]\nbudget = 0\nquery = 'possibly false and " + sum + " > 3'")
+        .questions()
+        .getFirst();
   }
 
   private static Question distincts(int terms) {

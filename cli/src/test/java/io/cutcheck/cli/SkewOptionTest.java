@@ -91,6 +91,17 @@ class SkewOptionTest {
   }
 
   @Test
+  void anIncludedQuestionThatReadsTimedIsNotLeftWithoutABound(@TempDir Path out)
+      throws IOException {
+    stateSkew("5");
+    Files.writeString(out.resolve("more.toml"), "[q]\nquery = 'possibly timed'");
+    Path top = Files.writeString(out.resolve("top.toml"), "skew = 5\ninclude = ['more.toml']");
+    Ran ran = Ran.cutcheck("check", run, "--suite", top);
+    assertThat(ran.err()).contains("meant for this included question too?");
+    assertThat(ran.exit()).isEqualTo(2);
+  }
+
+  @Test
   void aManifestsIsANumberThatTheLogsAllow() throws IOException {
     for (String bad : List.of("-1", "\"5\"", "null", "1e999999999", "1,\"skew\":1")) {
       stateSkew(bad);

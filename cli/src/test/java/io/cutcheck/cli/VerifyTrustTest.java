@@ -50,8 +50,10 @@ class VerifyTrustTest {
     var claim = new Outcome.Invalid(Model.OVERFLOW + ", at a.jsonl:2", new Span(0, 1));
     Verdict forged =
         Verdict.of(Suite.parse(COUNTER.formatted(0)).questions().getFirst(), claim, List.of());
-    Ran refused =
-        verify(run, Report.of("run", Traces.read(RunSource.of(run)), List.of(forged)).toJson());
+    String edited = Report.of("run", Traces.read(RunSource.of(run)), List.of(forged)).toJson();
+    String older = edited.replace("\"engine\":\"" + Report.ENGINE, "\"engine\":\"4.0");
+    assertThat(verify(run, older).exit()).isEqualTo(3);
+    Ran refused = verify(run, edited);
     assertThat(refused.out()).contains("REFUSED", "decided again, it is held");
     assertThat(refused.exit()).isOne();
 
@@ -70,6 +72,18 @@ class VerifyTrustTest {
     assertThat(alone.exit()).isEqualTo(3);
     assertThat(verify(run, report, "--strict", "--skew=0").exit()).isZero();
     assertThat(verify(run, report, "--skew=9").exit()).isEqualTo(3);
+  }
+
+  @Test
+  void norDoesAnInvalidUnderASkewThatContradictsTheLogs() throws IOException {
+    Path run = leasesFiveApart(50);
+    log("b", "{'init':{'lease':false}}", "{'ts':105,'set':{'lease':true}}", "{'ts':104}");
+    Files.writeString(
+        run.resolve("manifest.json"), "{\"processes\":{\"a\":1,\"b\":2},\"skew\":50}");
+    String report = cutcheck("check", run, "--query", BOTH, "--skew=0", "--json").out();
+    assertThat(report).contains("\"invalid\"");
+    assertThat(verify(run, report).exit()).isEqualTo(3);
+    assertThat(verify(run, report, "--skew=0").exit()).isZero();
   }
 
   @Test

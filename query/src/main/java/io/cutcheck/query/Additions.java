@@ -67,19 +67,11 @@ public record Additions(
   }
 
   /**
-   * The steps that the additions of one question may take, whatever its budget: a few seconds at 2
-   * million events.
+   * The steps that the derived variables of one question may take, whatever its budget: a few
+   * seconds at 2 million events.
    */
   public static long mostSteps(int events) {
     return 100_000_000 + 2_000L * events;
-  }
-
-  /**
-   * The steps of listing a column's values once more, for another calculation. Most are for the
-   * memory. A column's first list is free, since it is no larger than the run.
-   */
-  public static long stepsToList(long read, long kept) {
-    return 8 * read + 512 * kept;
   }
 
   public boolean isEmpty() {

@@ -46,7 +46,8 @@ final class IncludingFiles {
   /** A bound adds order, and takes away cuts and schedules that a pass may rest on. */
   private static boolean mayFailOnlyIfBounded(Question question) {
     Expectation expect = question.expect();
-    return expect.isMetBy(Status.AVOIDABLE) && !expect.isMetBy(Status.HELD)
+    return !question.query().marks().timed().isEmpty()
+        || expect.isMetBy(Status.AVOIDABLE) && !expect.isMetBy(Status.HELD)
         || question.query().modality() == Modality.POSSIBLY
             && expect.isMetBy(Status.HELD)
             && !SingleState.decides(question.query().predicate())

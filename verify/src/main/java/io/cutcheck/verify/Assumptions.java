@@ -2,6 +2,7 @@ package io.cutcheck.verify;
 
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.DeclaredAbsences;
+import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Verdict;
@@ -24,10 +25,15 @@ record Assumptions(
   Finding added(Verdict verdict, Finding finding) {
     String note =
         finding.note() + (verdict.query().equals(verdict.expanded()) ? "" : " (as expanded)");
-    if (!verdict.status().isDecided()) {
+    if (!verdict.status().isFinal()) {
       return new Finding(finding.level(), note);
     }
-    Question question = validator.questionOf(verdict);
+    Question question;
+    try {
+      question = validator.questionOf(verdict);
+    } catch (QueryError _) {
+      return new Finding(finding.level(), note);
+    }
     ClockSkew stated = chosen.orElse(ClockSkew.UNSTATED.in(trace));
     boolean differs =
         (chosen.isPresent() || stated.isBounded())
@@ -57,7 +63,7 @@ record Assumptions(
     return terms;
   }
 
-  /** A pass under another skew may hide a failure under the stated one. */
+  /** A pass under another skew, or no answer, may hide a failure under the stated one. */
   private Finding under(ClockSkew stated, Question question, Verdict verdict, Finding finding) {
     Optional<Verdict> again = engine.map(it -> it.decide(question.withSkew(stated), false));
     String advice = "if its skew is meant, give the --suite or --skew that check had";

@@ -1,6 +1,7 @@
 package io.cutcheck.verify;
 
 import io.cutcheck.query.Additions;
+import io.cutcheck.query.ListingAllowance;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.fit.DerivedFit;
 import io.cutcheck.query.meter.Meter;
@@ -42,9 +43,9 @@ final class DerivedRuns {
   private Run extended(Question question) {
     Run run = logged.run();
     Additions additions = question.query().additions();
-    Meter meter = Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT);
     if (!additions.derived().isEmpty()) {
       DerivedFit.require(question, run.trace());
+      Meter meter = Meter.of(MARGIN * Additions.mostSteps(run.events()), SafePoint.ON_INTERRUPT);
       try {
         run = DerivedColumns.derive(run, question, meter).extendedRun();
       } catch (ArithmeticException _) {
@@ -53,6 +54,7 @@ final class DerivedRuns {
     }
     return additions.counted().isEmpty()
         ? run
-        : DerivedColumns.listValues(run, additions, meter).extendedRun();
+        : DerivedColumns.listValues(run, additions, new ListingAllowance(SafePoint.ON_INTERRUPT))
+            .extendedRun();
   }
 }

@@ -6,6 +6,7 @@ package io.cutcheck.verify;
  * @param note what confirmed it, what was taken on trust, or what is wrong
  */
 public record Finding(Level level, String note) {
+  /** From the best to the worst. */
   public enum Level {
     IN_FULL("confirmed in full"),
     IN_PART("confirmed in part"),

@@ -115,7 +115,10 @@ final class QueryValidator {
   private Optional<Finding> invalidIfDecidedAgain(Question question) {
     Status again = engine.map(it -> it.decide(question, false).status()).orElse(Status.INCOMPLETE);
     if (again.isDecided()) {
-      return refusal("it is called invalid, but decided again, it is " + again.word());
+      String why = "it is called invalid, but decided again, it is " + again.word();
+      return isOfThisEngine
+          ? refusal(why)
+          : Optional.of(Finding.unanswered(why + "; check the run again"));
     }
     return again == Status.INVALID
         ? Optional.empty()
@@ -180,13 +183,15 @@ final class QueryValidator {
     }
   }
 
-  private static boolean mayHaveInvalidOperations(
+  /** Earlier engines had stricter rules for them. */
+  private boolean mayHaveInvalidOperations(
       Question question, Outcome.Invalid error, Verifier verifier) {
     return question.query().predicate() instanceof Tabular.NotLinearizable
-        && !verifier.hasValidOperations(
-            question,
-            error,
-            Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT));
+        && !(isOfThisEngine
+            && verifier.hasValidOperations(
+                question,
+                error,
+                Meter.of(verifier.freeSteps() + Verifier.STEPS, SafePoint.ON_INTERRUPT)));
   }
 
   private static Optional<Finding> refusal(String why) {

@@ -222,8 +222,8 @@ public record ReportVerifier(
                 ? Finding.unconfirmed(note)
                 : Finding.unsupported(note);
       }
-      if (finding.level() == Finding.Level.IN_FULL) {
-        finding = objection.orElse(finding);
+      if (objection.isPresent() && objection.get().level().compareTo(finding.level()) > 0) {
+        finding = objection.get();
       }
       findings.accept(
           verdict.name(),

@@ -2,18 +2,24 @@ package io.cutcheck.detect.loops;
 
 import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.meter.Meter;
 import io.cutcheck.trace.AddedColumn;
 import java.util.function.LongSupplier;
 
 /** A plain variable while it is derived: its values before and after the present event. */
 final class DerivedScalar implements Deriver.Rule {
+  /** Mostly for its memory, on both sides. */
+  private static final int STEPS_PER_CHANGE = 128;
+
   private final AddedColumn column;
+  private final Meter meter;
   private long initial;
   private LongSupplier step;
   private long before;
   private long now;
 
-  DerivedScalar(AddedColumn column) {
+  DerivedScalar(AddedColumn column, Meter meter) {
+    this.meter = meter;
     this.column = column;
   }
 
@@ -37,6 +43,7 @@ final class DerivedScalar implements Deriver.Rule {
   public void step(int process, int state) {
     now = step.getAsLong();
     if (now != before) {
+      meter.charge(STEPS_PER_CHANGE);
       column.assign(process, state, now);
     }
   }

@@ -4,6 +4,7 @@ import io.cutcheck.detect.limits.TooManyRows;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.ListingAllowance;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Span;
 import io.cutcheck.query.fit.DerivedFit;
@@ -16,10 +17,7 @@ import io.cutcheck.trace.MapVariable;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.ValueType;
 import io.cutcheck.trace.Variable;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongUnaryOperator;
 
@@ -98,7 +96,7 @@ public final class Deriver {
       compiler.maps.put(variable.name(), map);
       return map;
     }
-    var scalar = new DerivedScalar(column);
+    var scalar = new DerivedScalar(column, compiler.meter);
     compiler.scalars.put(variable.name(), scalar);
     return scalar;
   }
@@ -107,8 +105,8 @@ public final class Deriver {
    * Gives the first process, from its start, each map of values. A column that the run lacks gets
    * none. May throw {@link OutOfSteps}.
    */
-  public static void listValues(Additions additions, AddedColumns added, Meter meter) {
-    Set<Optional<String>> listed = new HashSet<>();
+  public static void listValues(
+      Additions additions, AddedColumns added, ListingAllowance allowance) {
     additions
         .counted()
         .forEach(
@@ -120,12 +118,8 @@ public final class Deriver {
               }
               if (valuesOf(read, added) instanceof Values values
                   && values.type != ValueType.BOOLEAN) {
-                long steps = Additions.stepsToList(values.count, list(added, name, values, after));
-                if (listed.add(Additions.mapOfValues(read))) {
-                  meter.poll(steps);
-                } else {
-                  meter.charge(steps);
-                }
+                allowance.read(counted, values.count);
+                allowance.keep(list(added, name, values, after));
               }
             });
   }

@@ -34,6 +34,8 @@ public final class Fitter {
           + " is then, as in min((ts(e) for e in events if e.leader),"
           + " default=1_000_000_000_000_000)";
 
+  private static final int ALLOWANCES_FOR_ALL_RULES = 4;
+
   private final Trace trace;
   private final ColumnBounds columns;
   private LeastSkew leastSkew;
@@ -78,16 +80,13 @@ public final class Fitter {
       if (skewFault(skew).orElse(null) instanceof String fault) {
         throw new QueryError(fault, query.predicate().span());
       }
-      warnings.addAll(QueryWarnings.about(query, schema, columns, engine, safePoint));
+      var own = new IntervalEvaluator(schema, columns, 1, safePoint);
+      warnings.addAll(QueryWarnings.about(query, schema, own, engine, safePoint));
+      var shared = new IntervalEvaluator(schema, columns, ALLOWANCES_FOR_ALL_RULES, safePoint);
       for (DerivedVariable derived : query.additions().derived()) {
         for (Expr rule : derived.rules()) {
-          warnings.addAll(
-              QueryWarnings.about(
-                  query.asking(Modality.POSSIBLY, DerivedFit.atSomeEvent(rule)),
-                  schema,
-                  columns,
-                  engine,
-                  safePoint));
+          Query asked = query.asking(Modality.POSSIBLY, DerivedFit.atSomeEvent(rule));
+          warnings.addAll(QueryWarnings.about(asked, schema, shared, engine, safePoint));
         }
       }
     } catch (QueryError e) {

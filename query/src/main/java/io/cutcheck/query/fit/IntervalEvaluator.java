@@ -52,15 +52,16 @@ final class IntervalEvaluator {
   private Allowance left;
   private boolean hasty;
 
-  IntervalEvaluator(RunSchema schema, ColumnBounds columns, SafePoint safePoint) {
+  /** With the allowances of so many queries. */
+  IntervalEvaluator(RunSchema schema, ColumnBounds columns, int queries, SafePoint safePoint) {
     Trace trace = schema.trace();
     this.schema = schema;
     this.reads = new ReadBounds(trace, columns);
     this.safePoint = safePoint;
     long items = (long) trace.events().count() + trace.messages().count();
-    this.scanning = new Allowance(TERMS_FOR_ANY_RUN + SCANNING_TERMS_PER_ITEM * items);
-    this.joining = new Allowance(TERMS_FOR_ANY_RUN + JOINING_TERMS_PER_ITEM * items);
-    this.hastyJoining = new Allowance(items / ITEMS_PER_HASTY_TERM);
+    this.scanning = new Allowance(queries * (TERMS_FOR_ANY_RUN + SCANNING_TERMS_PER_ITEM * items));
+    this.joining = new Allowance(queries * (TERMS_FOR_ANY_RUN + JOINING_TERMS_PER_ITEM * items));
+    this.hastyJoining = new Allowance(queries * items / ITEMS_PER_HASTY_TERM);
     this.left = scanning;
   }
 

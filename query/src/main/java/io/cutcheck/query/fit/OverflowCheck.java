@@ -37,7 +37,7 @@ final class OverflowCheck {
     this.isAtOneCut = isAtOneCut;
     this.schema = schema;
     this.trace = schema.trace();
-    this.reads = new IntervalEvaluator(schema, columns, SafePoint.ON_INTERRUPT);
+    this.reads = new IntervalEvaluator(schema, columns, 1, SafePoint.ON_INTERRUPT);
     this.termsLeft = terms;
   }
 

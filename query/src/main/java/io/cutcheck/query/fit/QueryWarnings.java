@@ -84,14 +84,18 @@ final class QueryWarnings {
   }
 
   private QueryWarnings(
-      Query query, RunSchema schema, ColumnBounds columns, Decider engine, SafePoint safePoint) {
+      Query query,
+      RunSchema schema,
+      IntervalEvaluator evaluator,
+      Decider engine,
+      SafePoint safePoint) {
     this.query = query;
     this.schema = schema;
     this.trace = schema.trace();
     this.imported = trace.variables().containsKey(Trace.INFERRED_MESSAGES);
     this.safePoint = safePoint;
     this.byParameter = UnsetParameters.strings(query, schema.unset());
-    this.evaluator = new IntervalEvaluator(schema, columns, safePoint);
+    this.evaluator = evaluator;
     this.doubts = new Doubts(query, schema, engine);
     this.strings = new OccurringStrings(schema, trace);
     this.unsetReads = new UnsetReads(schema, trace, evaluator);
@@ -99,8 +103,12 @@ final class QueryWarnings {
   }
 
   static List<String> about(
-      Query query, RunSchema schema, ColumnBounds columns, Decider engine, SafePoint safePoint) {
-    QueryWarnings warnings = new QueryWarnings(query, schema, columns, engine, safePoint);
+      Query query,
+      RunSchema schema,
+      IntervalEvaluator evaluator,
+      Decider engine,
+      SafePoint safePoint) {
+    QueryWarnings warnings = new QueryWarnings(query, schema, evaluator, engine, safePoint);
     warnings.visit(query.predicate(), new Position(null, List.of(), null, List.of(), false));
     List<String> found = List.copyOf(warnings.found);
     return Lists.concat(

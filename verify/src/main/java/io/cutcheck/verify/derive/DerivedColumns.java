@@ -3,11 +3,13 @@ package io.cutcheck.verify.derive;
 import io.cutcheck.query.Additions;
 import io.cutcheck.query.DerivedVariable;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.ListingAllowance;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.UnsetType;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.trace.ValueType;
+import io.cutcheck.trace.Variable;
 import io.cutcheck.verify.run.MapChanges;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -16,16 +18,16 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Computes a question's {@link Additions} without the engine. */
 public final class DerivedColumns {
@@ -181,13 +183,13 @@ public final class DerivedColumns {
    * For each column that a {@code distinct} counts and that the run has: its values and its zero,
    * as keys of the first process.
    *
-   * @throws OutOfSteps if the meter runs out first
+   * @throws OutOfSteps if the allowance runs out first
    */
-  public static ComputedColumns listValues(Run run, Additions additions, Meter meter) {
-    Set<Optional<String>> listed = new HashSet<>();
+  public static ComputedColumns listValues(
+      Run run, Additions additions, ListingAllowance allowance) {
     List<ComputedColumn> computed = new ArrayList<>();
     for (Map.Entry<String, Expr> entry : additions.counted().entrySet()) {
-      LongSet values = new LongOpenHashSet(new long[] {0});
+      LongStream stored = LongStream.empty();
       Optional<ValueType> type = Optional.of(ValueType.STRING);
       Deque<Expr.Arithmetic> terms = new ArrayDeque<>();
       Expr read = entry.getValue();
@@ -198,47 +200,37 @@ public final class DerivedColumns {
       switch (read) {
         case Expr.VariableOf it -> {
           type = run.variableType(it.variable());
-          run.variable(it.variable())
-              .ifPresent(
-                  all ->
-                      IntStream.range(0, all.first(run.processes()))
-                          .mapToLong(all::value)
-                          .forEach(values::add));
+          if (run.variable(it.variable()).orElse(null) instanceof Variable all) {
+            stored = IntStream.range(0, all.first(run.processes())).mapToLong(all::value);
+          }
         }
         case Expr.FieldOf it -> {
           type = run.fieldType(it.field());
-          IntStream.range(0, run.messages()).mapToLong(run.field(it.field())).forEach(values::add);
+          stored = IntStream.range(0, run.messages()).mapToLong(run.field(it.field()));
         }
         case Expr.MapEntry it -> {
           type = run.map(it.map().map()).map(MapChanges::type);
-          run.map(it.map().map())
-              .ifPresent(
-                  all ->
-                      IntStream.range(0, all.first(run.processes()))
-                          .mapToLong(all::value)
-                          .forEach(values::add));
+          if (run.map(it.map().map()).orElse(null) instanceof MapChanges all) {
+            stored = IntStream.range(0, all.first(run.processes())).mapToLong(all::value);
+          }
         }
         case Expr.StateProperty _ ->
-            IntStream.range(0, run.events()).mapToLong(run::label).forEach(values::add);
-        default -> run.names().forEach(name -> values.add(run.code(name)));
+            stored = IntStream.range(0, run.events()).mapToLong(run::label);
+        default -> stored = run.names().stream().mapToLong(run::code);
       }
       if (type.filter(it -> it != ValueType.BOOLEAN).isPresent()) {
         var column =
             new ComputedColumn(entry.getKey(), new UnsetType(ValueType.BOOLEAN, type.get()));
         computed.add(column);
-        LongSet yielded = values;
-        for (Expr.Arithmetic term :
-            type.get() == ValueType.INTEGER ? terms : List.<Expr.Arithmetic>of()) {
-          yielded =
-              LongOpenHashSet.toSet(yielded.longStream().map(value -> calculate(value, term)));
+        long[] values = LongStream.concat(LongStream.of(0), stored).toArray();
+        allowance.read(entry.getValue(), values.length - 1);
+        if (type.get() == ValueType.INTEGER) {
+          terms.forEach(term -> Arrays.setAll(values, at -> calculate(values[at], term)));
         }
+        LongSet yielded = new LongOpenHashSet();
+        Arrays.stream(values).forEach(yielded::add);
+        allowance.keep(yielded.size());
         yielded.forEach(value -> column.put(0, 0, value, 1));
-        long steps = Additions.stepsToList(values.size(), yielded.size());
-        if (listed.add(Additions.mapOfValues(read))) {
-          meter.poll(steps);
-        } else {
-          meter.charge(steps);
-        }
       }
     }
     return new ComputedColumns(run, computed);
