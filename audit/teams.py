@@ -56,7 +56,7 @@ class Teams:
         return self.api.call("gate", url, method, f"/v1/batches/{night['batch']}/checks/{night['line']}/gate", batch=night["batch"], stores=method == "PUT")
 
     def run_a_line(self, rng: random.Random) -> None:
-        """Each night has the failures that the line has recorded, and perhaps a new one. The last has none. A call with no answer ends the line."""
+        """Each night has the failures that the line has recorded, and perhaps a new one. The last has none, and they are resolved before it. A call with no answer ends the line."""
         line, known = self._name("line"), set[str]()
         if self._send(rng, self.api, "team_suite", "PUT", f"/v1/suites/{line}", TRIAGED_SUITE)["status"] not in (200, 201):
             return
@@ -66,7 +66,16 @@ class Teams:
             if not self._night(rng, line, role, recorded, symptoms, rng.choice([None, None, None, REJECTED, SHORT])):
                 return
             known = symptoms if recorded else known
-        self._night(rng, line, "line", True, set(), None)
+        if self._resolve_all(rng, line):
+            self._night(rng, line, "line", True, set(), None)
+
+    def _resolve_all(self, rng: random.Random, line: str) -> bool:
+        """One night of so few runs closes nothing by itself."""
+        listed = self._send(rng, self.api, "team_issues", "GET", f"/v1/suites/{line}/issues")
+        return listed["status"] == 200 and all(
+            self._send(rng, self.api, "resolve", "PUT", f"/v1/suites/{line}/issues/{issue['id']}/resolve", "{}")["status"] == 204
+            for issue in listed["reply"]["issues"]
+        )
 
     def _night(self, rng: random.Random, line: str, role: str, recorded: bool, symptoms: set[str], flaw: str | None) -> bool:
         batch = self._name("night")

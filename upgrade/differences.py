@@ -174,6 +174,9 @@ def differences(fixture: Fixture, path: str, old: Any, new: Any, deletion_was_op
     for versions, paths, values in CHANGED + (CHANGED_BY_DELETING if deletion_was_open else []):
         if old["status"] == 200 and re.search(versions, str(fixture)) and re.search(paths, path):
             old = old | {"body": old["body"] | values}
+    if re.search(FROM_3_0, str(fixture)) and re.search(GATED_WITHOUT_A_NIGHT + "digest$", path) and old["status"] == 200:
+        # An issue that a pull request only lacks is not gone.
+        old = old | {"body": old["body"] | {"issues": [it for it in old["body"]["issues"] if it["state"] != "gone"]}}
     for versions, paths, places, key in REORDERED:
         if re.search(versions, str(fixture)) and re.search(paths, path):
             old, new = ordered("", old, places, key), ordered("", new, places, key)

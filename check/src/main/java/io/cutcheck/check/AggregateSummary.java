@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** One aggregate at one cut: its value, the few members that matter most, and a sentence. */
 final class AggregateSummary {
-  private static final int MOST_SHOWN = 5;
+  static final int MOST_SHOWN = 5;
 
   private record RankedMember(List<BoundMember> names, long value) {}
 

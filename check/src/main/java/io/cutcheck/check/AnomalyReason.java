@@ -59,10 +59,11 @@ record AnomalyReason(Trace trace, Question question, Anomaly anomaly) {
       }
     }
     return new Reason(
-        "not linearizable: "
-            + summary()
-            + around.sortsServing(
-                shown.stream().mapToInt(Anomaly.Access::answer).filter(it -> it >= 0)),
+        CauseKeys.whole(
+            "not linearizable: "
+                + summary()
+                + around.sortsServing(
+                    shown.stream().mapToInt(Anomaly.Access::answer).filter(it -> it >= 0))),
         sentences,
         last.map(around::described),
         bindings.stream().distinct().toList(),

@@ -97,8 +97,9 @@ record Culprit(Trace trace, DecidingFacts facts, EventDescriptions descriptions,
   }
 
   private static String listed(String verb, Stream<String> names) {
-    List<String> some = names.distinct().sorted().limit(MOST_CHANGES).toList();
-    return some.isEmpty() ? "" : verb + String.join(", ", some);
+    List<String> all = names.distinct().sorted().toList();
+    String some = String.join(", ", all.subList(0, Math.min(MOST_CHANGES, all.size())));
+    return all.isEmpty() ? "" : verb + some + CauseKeys.rest(all, MOST_CHANGES);
   }
 
   private int process() {

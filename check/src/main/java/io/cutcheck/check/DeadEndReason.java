@@ -51,7 +51,8 @@ record DeadEndReason(Trace trace, Question question, DeadEnd deadEnd) {
             .filter(it -> it >= 0 && around.serving(it) != it)
             .map(around::serving);
     return new Reason(
-        "not linearizable: " + summary + around.sortsServing(IntStream.of(blocked.answer())),
+        CauseKeys.whole(
+            "not linearizable: " + summary + around.sortsServing(IntStream.of(blocked.answer()))),
         sentences,
         Optional.of(around.described(blocked.answer())),
         bindings,

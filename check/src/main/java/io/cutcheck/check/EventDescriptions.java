@@ -65,7 +65,7 @@ final class EventDescriptions {
   }
 
   private Optional<String> words(long code) {
-    return Optional.of(Reason.shorten(NUMBER.matcher(trace.strings().get(code)).replaceAll("#")))
+    return Optional.of(CauseKeys.word(NUMBER.matcher(trace.strings().get(code)).replaceAll("#")))
         .filter(text -> !text.isEmpty());
   }
 

@@ -8,9 +8,11 @@ import io.cutcheck.trace.Messages;
 import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -96,6 +98,35 @@ record LeadUpSearch(Trace trace, DecidingFacts facts) {
       previous = event;
     }
     return found;
+  }
+
+  /** The variables to which it gives another value, and the maps that it writes. */
+  Set<String> namesChangedBy(int event) {
+    int process = trace.events().processOf(event);
+    int number = trace.events().numberOf(event);
+    Set<String> names = new HashSet<>();
+    trace.variables().values().stream()
+        .filter(it -> it.valueAt(process, number) != it.valueAt(process, number - 1))
+        .forEach(it -> names.add(it.name()));
+    trace.maps().values().stream()
+        .filter(map -> writes(map, process, number))
+        .forEach(map -> names.add(map.name()));
+    return names;
+  }
+
+  /** A process's changes of a map are in the order of its states. */
+  private static boolean writes(MapVariable map, int process, int state) {
+    int low = map.first(process);
+    int high = map.first(process + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (map.state(middle) < state) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < map.first(process + 1) && map.state(low) == state;
   }
 
   /** Whether it has a label, and neither sends nor receives. */

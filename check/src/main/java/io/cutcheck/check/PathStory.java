@@ -67,7 +67,8 @@ record PathStory(
             .toList();
     return "a "
         + kind()
-        + (labels.isEmpty() ? "" : " through " + AggregateSummary.inWords(labels, labels.size()));
+        + (labels.isEmpty() ? "" : " through " + AggregateSummary.inWords(labels, labels.size()))
+        + CauseKeys.rest(labels, AggregateSummary.MOST_SHOWN);
   }
 
   private String kind() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -135,15 +136,16 @@ final class ReasonFinder {
   private Reason reason(List<String> sentences, Optional<Culprit> culprit) {
     SortedSet<Integer> leadUp = new TreeSet<>(inOrder);
     // The edges of a path are its story, and what busy servers do between them is noise.
+    SortedSet<Integer> sources = path.isEmpty() ? search.commonSources() : new TreeSet<>();
     if (path.isEmpty()) {
-      Stream.of(search.changesBetweenReads(), search.interruptions(), search.commonSources())
+      Stream.of(search.changesBetweenReads(), search.interruptions(), sources)
           .forEach(leadUp::addAll);
     }
     culprit.ifPresent(it -> leadUp.remove(it.event()));
     // One line can tip a query after different bugs: a second vote, with or without a restart.
     String after =
         leadUp.reversed().stream()
-            .filter(search::isSolitary)
+            .filter(event -> search.isSolitary(event) && matters(event, sources))
             .flatMap(event -> descriptions.labelOf(event).stream())
             .findFirst()
             .map(label -> ", after " + label)
@@ -160,6 +162,7 @@ final class ReasonFinder {
     return new Reason(
         path.map(it -> it.key(descriptions))
             .or(() -> culprit.map(it -> it.key() + after))
+            .map(CauseKeys::whole)
             .orElse("no event in particular"),
         sentences,
         culprit.map(it -> described(it.event())),
@@ -171,6 +174,35 @@ final class ReasonFinder {
             .map(this::described)
             .toList(),
         path.map(PathStory::nodes));
+  }
+
+  /**
+   * Whether the event changes what the question reads or, on a third process, what that has changed
+   * in leading the others on, as a restart does that forgets a vote.
+   */
+  private boolean matters(int event, SortedSet<Integer> sources) {
+    Set<String> changed = search.namesChangedBy(event);
+    int process = trace.events().processOf(event);
+    return Stream.concat(
+            query.predicate().descendants().flatMap(ReasonFinder::namesReadBy),
+            sources.stream()
+                .filter(it -> trace.events().processOf(it) == process && !search.isSolitary(it))
+                .flatMap(it -> search.namesChangedBy(it).stream()))
+        .anyMatch(changed::contains);
+  }
+
+  private static Stream<String> namesReadBy(Expr part) {
+    if (!(part instanceof Expr.Aggregate aggregate)) {
+      return part.column().stream();
+    }
+    return aggregate.clauses().stream()
+        .flatMap(
+            clause ->
+                switch (clause.domain()) {
+                  case Expr.Domain.AllKeys keys -> Stream.of(keys.map());
+                  case Expr.Domain.PresentKeys keys -> Stream.of(keys.map().map());
+                  default -> Stream.empty();
+                });
   }
 
   private DescribedEvent described(int event) {

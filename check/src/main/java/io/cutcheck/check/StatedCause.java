@@ -1,7 +1,5 @@
 package io.cutcheck.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cutcheck.query.Cause;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.Json;
@@ -9,7 +7,6 @@ import io.cutcheck.query.Lists;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.QueryError;
 import io.cutcheck.query.Question;
-import io.cutcheck.query.Surrogates;
 import io.cutcheck.query.Tabular;
 import io.cutcheck.query.Verdict;
 import io.cutcheck.query.fit.CauseFit;
@@ -20,7 +17,6 @@ import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * Gives a failure the key that its question's {@code cause} states. That is evaluated at the
@@ -30,9 +26,6 @@ import java.util.UUID;
  * @param binding what the names of a leading {@code for} stand for, if the query has one
  */
 record StatedCause(Question question, WitnessExplainer explainer, List<BoundMember> binding) {
-  /** With its hash, a key is then short enough that no view cuts it. */
-  private static final int LONGEST_KEY = 150;
-
   Verdict addTo(Verdict verdict) {
     if (!verdict.isUnexpected() || question.notes().cause().isEmpty()) {
       return verdict;
@@ -64,7 +57,7 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
         boolean isTuple = reading.value().isTuple();
         String text =
             String.join(", ", Lists.map(items, it -> spell(it, isTuple, values, names.get())));
-        return Optional.of(shortened(isTuple ? "(" + text + ")" : text));
+        return Optional.of(CauseKeys.stated(isTuple ? "(" + text + ")" : text));
       }
     }
     return Optional.empty();
@@ -102,13 +95,6 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
   /** Bare, it would look like no key, like a batch's overflow, or like one of those in quotes. */
   private static boolean needsQuotes(String text) {
     return text.isBlank() || Cause.OTHER_REASONS.equals(text) || text.startsWith("\"");
-  }
-
-  /** Two long values that begin alike stay two keys. */
-  private static String shortened(String key) {
-    return key.length() <= LONGEST_KEY
-        ? key
-        : Surrogates.shorten(key, LONGEST_KEY) + " " + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 
   private static Verdict withKey(Verdict verdict, String key) {

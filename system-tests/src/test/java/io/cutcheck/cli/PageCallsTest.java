@@ -214,7 +214,7 @@ class PageCallsTest {
         .isEqualTo(1);
     assertThat(cutcheck("digest", "tue", server, "--since=night").exit()).isEqualTo(2);
     assertThat(cutcheck("digest", "wed", server).out())
-        .contains("Since `tue`: 1 new, 0 back, 0 ongoing, 1 gone.");
+        .contains("Since `tue`: 1 new, 0 back, 0 ongoing, 0 gone.", "could notice: `");
   }
 
   private static Ran submitNight(Path suite, String batch, String... states) throws IOException {

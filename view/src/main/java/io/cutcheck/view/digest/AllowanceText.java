@@ -12,6 +12,11 @@ final class AllowanceText {
 
   static String sentence(Issue.Allowance it) {
     String allowed = "Its allowance is " + percent((double) it.failed() / it.runs());
+    if (it.key() == null) {
+      return it.leastNoticedRate() == null
+          ? allowed + ", and this batch is too small to be sure to notice a rise"
+          : allowed + ", and the least rate that this batch is sure to notice is " + leastRate(it);
+    }
     return it.leastNoticedRate() == null
         ? allowed + ", and this batch is too small to notice a rise"
         : allowed + ", and the least rate that this batch could notice is " + leastRate(it);

@@ -31,7 +31,9 @@ public record Judgement(
   public enum Source {
     /** The batch's standing. */
     RECORDED(""),
-    /** For one caller, whose token only reads or who has named another batch. */
+    /**
+     * For one caller, whose token only reads, who has named another batch, or who was overtaken.
+     */
     UNRECORDED("This answer is not recorded, and is no part of the batch's standing."),
     PREVIEW("No gate's answer is recorded, so this is what a gate would say now."),
     EXPLORATORY(

@@ -5,10 +5,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which of one night's failures have a cause in common. Some failures are put down to
@@ -16,17 +21,52 @@ import java.util.stream.Collectors;
  * chance or their reasons are mostly alike. Among failures that are all new a mistake hides
  * nothing, so little likeness is enough. To be put down to a known issue takes more.
  */
-public record CommonCause(NightFailures night) {
+public final class CommonCause {
   private static final double LEAST_SHARE_OF_RUNS = 0.95;
   private static final double CHANCE = 0.01;
   private static final double LEAST_SHARE_RELATED = 0.5;
+
+  /** Some fingerprints, with their runs and questions, which are worked out once. */
+  private final class Group {
+    private final List<Fingerprint> prints;
+    private final BitSet runs;
+    private final Set<String> questions = new HashSet<>();
+    private int size;
+
+    Group(List<Fingerprint> prints) {
+      this.prints = prints;
+      runs = night.runsOf(prints);
+      size = runs.cardinality();
+      prints.forEach(it -> questions.add(it.question()));
+    }
+
+    void add(Fingerprint print) {
+      prints.add(print);
+      runs.or(night.failures.get(print).runs);
+      size = runs.cardinality();
+      questions.add(print.question());
+    }
+  }
+
+  private final NightFailures night;
+
+  /** By identity, the known issues that failures have been held against. */
+  private final Map<List<Fingerprint>, Group> known = new IdentityHashMap<>();
+
+  public CommonCause(NightFailures night) {
+    this.night = night;
+  }
+
+  public NightFailures night() {
+    return night;
+  }
 
   /**
    * The fingerprints in groups of one cause, each led by its commonest. Those of one question stay
    * together, since a bug tips a question in several ways, unless another group explains only some.
    */
   public List<List<Fingerprint>> group(Collection<Fingerprint> prints) {
-    List<List<Fingerprint>> questions =
+    List<Group> questions =
         prints.stream()
             .sorted(
                 Comparator.<Fingerprint>comparingInt(it -> -night.count(it))
@@ -35,71 +75,70 @@ public record CommonCause(NightFailures night) {
                 Collectors.groupingBy(Fingerprint::question, TreeMap::new, Collectors.toList()))
             .values()
             .stream()
-            .sorted(Comparator.comparingInt(question -> -runs(question)))
+            .map(Group::new)
+            .sorted(Comparator.comparingInt(question -> -question.size))
             .toList();
-    List<List<Fingerprint>> groups = new ArrayList<>();
-    for (List<Fingerprint> question : questions) {
+    List<Group> groups = new ArrayList<>();
+    for (Group question : questions) {
       Likeness enough =
-          night.isRare(runs(question)) ? Likeness.SORT_OF_PROCESS : Likeness.PROCESS_OR_VARIABLE;
-      Optional<List<Fingerprint>> ofAll = explaining(question, groups, enough);
-      List<Fingerprint> unexplained = new ArrayList<>();
-      for (Fingerprint print : question) {
+          night.isRare(question.size) ? Likeness.SORT_OF_PROCESS : Likeness.PROCESS_OR_VARIABLE;
+      Optional<Group> ofAll = explaining(question, groups.stream(), enough);
+      var unexplained = new Group(new ArrayList<>());
+      for (Fingerprint print : question.prints) {
+        var one = new Group(List.of(print));
         ofAll
             .or(
                 () ->
                     groups.stream()
-                        .filter(group -> isNoCoincidence(group, List.of(print)))
+                        .filter(it -> covers(it, one) && isUnlikely(it, one))
                         .findFirst())
             .orElse(unexplained)
             .add(print);
       }
-      if (!unexplained.isEmpty()) {
+      if (!unexplained.prints.isEmpty()) {
         groups.add(unexplained);
       }
     }
-    return groups;
+    return groups.stream().map(it -> it.prints).toList();
   }
 
   /** Of the known issues that explain these failures, the one with the fewest runs. */
   public Optional<List<Fingerprint>> explaining(
-      List<Fingerprint> effects, List<List<Fingerprint>> groups) {
-    return explaining(effects, groups, Likeness.PROCESS_AND_VARIABLE);
+      List<Fingerprint> effects, List<List<Fingerprint>> issues) {
+    Stream<Group> groups = issues.stream().map(it -> known.computeIfAbsent(it, Group::new));
+    return explaining(new Group(effects), groups, Likeness.PROCESS_AND_VARIABLE)
+        .map(it -> it.prints);
   }
 
-  private Optional<List<Fingerprint>> explaining(
-      List<Fingerprint> effects, List<List<Fingerprint>> groups, Likeness enough) {
-    return groups.stream()
-        .filter(
-            group ->
-                isNoCoincidence(group, effects)
-                    || covers(group, effects) && isRelated(group, effects, enough))
-        .min(Comparator.comparingInt(this::runs));
+  private Optional<Group> explaining(Group effects, Stream<Group> groups, Likeness enough) {
+    return groups
+        .filter(it -> covers(it, effects))
+        .filter(it -> isUnlikely(it, effects) || isRelated(it, effects.prints, enough))
+        .min(Comparator.comparingInt(it -> it.size));
   }
 
-  private boolean covers(List<Fingerprint> causes, List<Fingerprint> effects) {
-    return runsWithBoth(causes, effects) >= LEAST_SHARE_OF_RUNS * runs(effects);
+  private static boolean covers(Group causes, Group effects) {
+    return causes.runs.intersects(effects.runs)
+        && runsWithBoth(causes, effects) >= LEAST_SHARE_OF_RUNS * effects.size;
   }
 
-  private boolean isNoCoincidence(List<Fingerprint> causes, List<Fingerprint> effects) {
-    double share = (double) runs(causes) / night.runs;
-    return covers(causes, effects)
-        && Binomial.tail(runsWithBoth(causes, effects), runs(effects), share) < CHANCE;
+  private boolean isUnlikely(Group causes, Group effects) {
+    double share = (double) causes.size / night.runs;
+    return Binomial.tail(runsWithBoth(causes, effects), effects.size, share) < CHANCE;
   }
 
-  private int runsWithBoth(List<Fingerprint> causes, List<Fingerprint> effects) {
-    BitSet both = night.runsOf(effects);
-    both.and(night.runsOf(causes));
+  private static int runsWithBoth(Group causes, Group effects) {
+    BitSet both = (BitSet) effects.runs.clone();
+    both.and(causes.runs);
     return both.cardinality();
   }
 
-  private boolean isRelated(List<Fingerprint> causes, List<Fingerprint> effects, Likeness enough) {
+  private boolean isRelated(Group causes, List<Fingerprint> effects, Likeness enough) {
     List<Fingerprint> compared =
         effects.stream().filter(it -> night.failures.get(it).isCompared).toList();
-    double least = LEAST_SHARE_RELATED * runs(compared);
+    double least = LEAST_SHARE_RELATED * night.runsOf(compared).cardinality();
     return !compared.isEmpty()
-        && causes.stream()
-            .map(Fingerprint::question)
-            .distinct()
+        && causes.questions.stream()
             .anyMatch(
                 question ->
                     compared.stream()
@@ -107,9 +146,5 @@ public record CommonCause(NightFailures night) {
                             .mapToInt(it -> it.runsAtLeast(enough, question))
                             .sum()
                         >= least);
-  }
-
-  private int runs(List<Fingerprint> prints) {
-    return night.runsOf(prints).cardinality();
   }
 }

@@ -103,11 +103,12 @@ public record Issue(
   }
 
   /**
-   * The rate to which the commonest of an issue's fingerprints is held: {@code failed} of so many
-   * runs.
+   * The rate to which an issue's fingerprints are held together, in the question that it fails
+   * most: {@code failed} of so many runs.
    *
-   * @param leastNoticedRuns the fewest of this batch's runs in which it fails the gate; null if not
-   *     even all of them would
+   * @param key null if the issue has several fingerprints with an allowance
+   * @param leastNoticedRuns the fewest of this batch's runs in which the issue fails the gate,
+   *     however they are spread over its fingerprints; null if not even all of them are sure to
    * @param leastNoticedRate the same, as a share of the runs
    */
   public record Allowance(

@@ -43,8 +43,8 @@ const openness = ({ open_on: lines, resolved, state }) => (lines?.length ? `open
 /** What the rate of an open or muted issue is held to, and what rise this batch could have shown. */
 const allowanceNote = ({ allowance: held, alarming }) => held && !alarming && html('p.quiet.allowance',
   `Allowed: ${number(held.failed)} of ${plural(held.runs, 'run')}. `,
-  held.least_noticed_rate == null ? 'This batch is too small to notice a rise.'
-    : `The least rate that this batch is large enough to notice: ${percent(held.least_noticed_rate)}.`);
+  held.least_noticed_rate == null ? `This batch is too small to ${held.key == null ? 'be sure to ' : ''}notice a rise.`
+    : `The least rate that this batch is ${held.key == null ? 'sure' : 'large enough'} to notice: ${percent(held.least_noticed_rate)}.`);
 
 function issueCard(issue, suite) {
   const [lead] = issue.symptoms;

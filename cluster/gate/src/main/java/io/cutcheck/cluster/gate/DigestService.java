@@ -9,6 +9,7 @@ import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.GateRow;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordGate;
+import io.cutcheck.cluster.catalog.lifecycle.DeclareBatch;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.batch.BatchHead;
 import io.cutcheck.cluster.gate.batch.BatchReader;
@@ -25,7 +26,10 @@ import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchResults;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.digest.Judgement.Source;
+import io.cutcheck.view.issues.Fingerprint;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -105,11 +109,14 @@ public final class DigestService {
 
   /**
    * Judges the batch afresh. That becomes its standing, unless the token only reads, or it has a
-   * line or a base and is compared with another batch instead.
+   * line or a base and is compared with another batch instead, or another gate has overtaken it.
    */
   public Gated gate(Call call, String batch, String suite, Request request, int names, String site)
       throws Unavailable, InterruptedException {
     BatchHead.Find.Found found = reader.find(batch, suite);
+    if (!request.readOnly && declare(call, found.head().row(), request.baseline)) {
+      found = reader.find(batch, suite);
+    }
     Judged judged = judge(found.head().row(), found.version(), request.baseline, names);
     BatchState state = judged.digest.gate().state();
     boolean stands =
@@ -126,9 +133,27 @@ public final class DigestService {
         && !catalog.execute(new RecordGate(call, batch, id, found.version().exact(), row))) {
       throw GateProblem.notFound("batch " + batch);
     }
+    GateRow kept = request.readOnly ? null : catalog.read(standingOf(id, found.version())).gate();
+    boolean recorded = stands && kept != null && Arrays.equals(kept.answer(), row.answer());
     // A team whose every gate has a since is told too, but never against a recorded answer.
-    boolean announced = stands || !request.readOnly && standing(found).gate() == null;
-    return new Gated(answer.report(judged.counted.digest(), site), announced);
+    boolean announced = recorded || !request.readOnly && kept == null;
+    return new Gated(
+        answer
+            .from(recorded ? Source.RECORDED : Source.UNRECORDED)
+            .report(judged.counted.digest(), site),
+        announced);
+  }
+
+  /** Gives the batch the line or base that its gate names. Returns whether it had none. */
+  private boolean declare(Call call, BatchRow batch, Baseline asked) throws Unavailable {
+    if (asked.within(batch).nightsOf() == null
+        || Baseline.of(batch).nightsOf() != null
+        || batch.deleted()) {
+      return false;
+    }
+    catalog.execute(
+        new DeclareBatch(call, batch.name(), asked.line(), asked.base(), null, batch.created()));
+    return true;
   }
 
   private static GateRow rowOf(Judged judged, Request request, StoredAnswer answer) {
@@ -140,11 +165,12 @@ public final class DigestService {
         counted.row().changed(),
         runs,
         answer.shortfall() == null ? runs : answer.shortfall().expected(),
+        answer.judgement().exit(),
         answer.packed());
   }
 
-  private ReadStanding.Standing standing(BatchHead.Find.Found found) throws Unavailable {
-    return catalog.readRecent(new ReadStanding(found.head().row().id(), found.version().exact()));
+  private static ReadStanding standingOf(long batchId, BatchHead.Version version) {
+    return new ReadStanding(batchId, version.exact());
   }
 
   private Shown shown(String batch, String suite, Baseline asked, int names)
@@ -154,7 +180,8 @@ public final class DigestService {
     if (asked.within(counted.row()).since() != null) {
       return new Shown(counted, StoredAnswer.of(judge(counted, found.version(), asked)));
     }
-    ReadStanding.Standing standing = standing(found);
+    ReadStanding.Standing standing =
+        catalog.readRecent(standingOf(counted.row().id(), found.version()));
     if (standing.gate() != null && standing.gate().contentHash().equals(counted.contentHash())) {
       return new Shown(counted, StoredAnswer.unpack(standing.gate().answer()));
     }
@@ -183,8 +210,12 @@ public final class DigestService {
 
   private Judged judge(Counted counted, BatchHead.Version version, Baseline asked)
       throws Unavailable, InterruptedException {
-    var judge = new BatchJudge(catalog, counted, version.suite());
-    return judge.by(asked, since(asked, version, judge));
+    GateRow last = catalog.readRecent(standingOf(counted.row().id(), version)).gate();
+    Map<Fingerprint, String> named =
+        last == null ? Map.of() : StoredAnswer.unpack(last.answer()).named();
+    var judge = new BatchJudge(catalog, counted, version.suite(), named);
+    Night since = since(asked, version, judge);
+    return reader.inTurn(() -> judge.by(asked, since));
   }
 
   /** What the other batch has failed, in every version of the suite that it was asked; or null. */

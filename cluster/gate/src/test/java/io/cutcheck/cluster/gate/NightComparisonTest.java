@@ -77,7 +77,7 @@ class NightComparisonTest {
     night(new Failing("books", "duplicate", 0, 3, 3));
     assertThat(issues())
         .singleElement()
-        .matches(issue -> issue.state().equals("back") && !issue.alarming());
+        .matches(issue -> issue.state().equals("ongoing") && !issue.alarming());
   }
 
   @Test
@@ -91,7 +91,7 @@ class NightComparisonTest {
   void aReturnThatWasTooRareToTellStillRaisesAnAlarmWhenItGrows() {
     alarms(5, 0);
 
-    assertThat(alarms(1, 1, 12, 12)).containsExactly("back", "ongoing", "ongoing!", "ongoing");
+    assertThat(alarms(1, 1, 12, 12)).containsExactly("ongoing", "ongoing", "ongoing!", "ongoing");
   }
 
   @Test
@@ -102,7 +102,7 @@ class NightComparisonTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 12, back", "3, 13, back!", "1, 150, back"})
+  @CsvSource({"3, 12, ongoing", "3, 13, back!", "1, 150, ongoing"})
   void orAfterAnAbsenceThatChanceExplainsLessThanOnceIn200(int failed, int nights, String state) {
     alarms(failed);
     alarms(new int[nights]);

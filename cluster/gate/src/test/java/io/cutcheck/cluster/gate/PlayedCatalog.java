@@ -45,7 +45,7 @@ final class PlayedCatalog {
 
   final MemoryCatalog catalog = new MemoryCatalog();
   private final Map<String, Suite> suites = new HashMap<>();
-  final BatchService batches = new BatchService(catalog, suites::get, Clock.SYSTEM);
+  final BatchService batches = serviceOn(Clock.SYSTEM);
 
   /** What further runs are asked. */
   private String version;
@@ -54,6 +54,10 @@ final class PlayedCatalog {
 
   PlayedCatalog() {
     use(SUITE);
+  }
+
+  BatchService serviceOn(Clock clock) {
+    return new BatchService(catalog, suites::get, clock);
   }
 
   /** Further runs are asked this version of "s". */

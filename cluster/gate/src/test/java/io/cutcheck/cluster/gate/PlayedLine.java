@@ -44,7 +44,7 @@ final class PlayedLine {
     }
     var asked = new TreeMap<String, Night.Asked>();
     questions.forEach(name -> asked.put(name, new Night.Asked(name, "w", runs.size(), true)));
-    var whole = new BatchFailures(batches++, runs.size(), true, asked, failures);
+    var whole = new BatchFailures(batches++, runs.size(), true, asked, failures, null);
     return BatchSize.shortfall(runs.size(), null, nights.reversed().stream()).isPresent()
         ? whole.cutShort()
         : whole;
@@ -56,11 +56,12 @@ final class PlayedLine {
   }
 
   private RecordedLine recorded() {
-    return new RecordedLine("main", nights, 1, LineCheckpoint.NONE, resolutions, List.of());
+    return new RecordedLine("main", nights, 1, LineCheckpoint.NONE, resolutions, List.of(), null);
   }
 
   void resolve(Collection<Fingerprint> prints) {
-    resolutions.add(new Resolution(nights.size(), prints.stream().map(Fingerprint::id).toList()));
+    resolutions.add(
+        new Resolution(nights.size(), prints.stream().map(Fingerprint::id).toList(), 0));
   }
 
   /** As with {@code --line}. */

@@ -476,7 +476,8 @@ class RegressionsTest {
     nights(2, 20);
     assertThat(played.add("lost", 19, "nn").gate("lost", MAIN)).isEqualTo(3);
     gate(MAIN, 19);
-    assertThat(played.add("varied", 18, "nn").gate("varied", MAIN)).isZero();
+    assertThat(played.add("varied", 18, "nn").gate("varied", MAIN)).isEqualTo(3);
+    assertThat(played.add("as small", 19, "nn").gate("as small", MAIN)).isZero();
   }
 
   @Test
@@ -650,7 +651,7 @@ class RegressionsTest {
   @ValueSource(booleans = {false, true})
   void theFirstWholeNightWithoutAnIssueSaysThatItIsGone(boolean hasSince) throws Exception {
     var baseline = new Baseline("main", null, hasSince ? "b1" : null);
-    gate(MAIN, 10, 5);
+    gate(MAIN, 10, 10);
     played.add("short", 3, "nn").gate("short", baseline);
     gate(baseline, 10);
     gate(baseline, 10);

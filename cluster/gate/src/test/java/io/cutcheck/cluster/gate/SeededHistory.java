@@ -97,10 +97,10 @@ final class SeededHistory {
     lines.forEach(
         (line, nights) -> {
           var own = GateModel.ratesOf(issue, nights.stream().map(it -> it.night.batch()).toList());
-          if (!own.keySet().stream().allMatch(modelOf(line)::isResolved)) {
-            own.keySet().removeIf(modelOf(line)::isResolved);
+          if (!own.isEmpty()) {
+            own.keySet().removeIf(modelOf(line)::hasEnded);
+            found.put(line, own);
           }
-          found.put(line, own);
         });
     var general =
         GateModel.ratesOf(
@@ -114,7 +114,7 @@ final class SeededHistory {
         general.isEmpty()
             ? GateModel.ratesOf(issue, batches.values().stream().map(Kept::batch).toList())
             : general);
-    found.values().removeIf(Map::isEmpty);
+    found.remove(NO_LINE, Map.of());
     var higher =
         BinaryOperator.maxBy(
             Comparator.comparingDouble(ModelRate::share).thenComparingInt(it -> -it.runs()));

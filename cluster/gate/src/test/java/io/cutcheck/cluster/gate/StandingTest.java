@@ -13,6 +13,7 @@ import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.gate.GateTable;
+import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.DigestService.Request;
@@ -21,7 +22,11 @@ import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.digest.BatchState;
 import io.cutcheck.view.digest.Judgement.Source;
 import io.cutcheck.view.issues.Fingerprint;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -234,6 +239,101 @@ class StandingTest {
     assertThat(played.gate("mon", Baseline.NONE)).isOne();
     played.gate(late, "mon", new Request(SINCE, false, false));
     assertThat(shown("mon")).isEqualTo(BatchState.FAILED);
+  }
+
+  @Test
+  void aGateThatIsOvertakenDoesNotSayThatItIsRecorded() throws Exception {
+    Call late = played.night("release", 10).night("mon", 10).now();
+    played.gate("mon", Baseline.NONE);
+    for (Call call : List.of(late, played.now().asUndated())) {
+      DigestService.Gated held =
+          played.batches.digests().gate(call, "mon", "s", new Request(SINCE, false, false), 1, "");
+      assertThat(held.report().digest().gate().source()).isEqualTo(Source.UNRECORDED);
+      assertThat(held.announced()).isFalse();
+      assertThat(shown("mon")).isEqualTo(BatchState.FAILED);
+    }
+  }
+
+  @Test
+  void aGateThatHasWaitedForMoreStandsWhateverItsOptions() throws Exception {
+    Call waiting = played.night("mon", 0).now().asUndated();
+    played.batches.declare(played.now(), "mon", MAIN, 21);
+    assertThat(played.gate("mon", MAIN)).isEqualTo(3);
+    GateReport told =
+        played.add("mon", 1, "nn").gate(waiting, "mon", new Request(MAIN, true, false));
+    assertThat(told.digest().gate().exit()).isZero();
+    assertThat(report("mon")).isEqualTo(told);
+  }
+
+  @Test
+  void aGateWithOtherOptionsNeedsNoPosition() throws Exception {
+    played.night("mon", 0).gate("mon", MAIN);
+    GateReport told = played.gate(played.now().asUndated(), "mon", new Request(MAIN, true, false));
+    assertThat(told.digest().gate().source()).isEqualTo(Source.RECORDED);
+  }
+
+  @Test
+  void aGateGivesItsBatchTheLineThatItNames() throws Exception {
+    GateReport told =
+        played.night("mon", 5).gate(played.now(), "mon", new Request(MAIN, false, false));
+    assertThat(played.batches.record(played.now(), "mon", "s", told.night()).line())
+        .isEqualTo("main");
+    assertThat(report("mon")).isEqualTo(told);
+    assertThatThrownBy(() -> played.gate(played.now(), "mon", new Request(BASE, false, false)))
+        .hasMessageContaining("has the line main");
+  }
+
+  @Test
+  void aPullRequestsIssueKeepsItsIdWhenAnotherShardArrives() throws Exception {
+    var first = new Fingerprint("x", "restart");
+    played.add("pr", 10, "xy", Map.of(first, 1)).gate("pr", BASE);
+    played.add("pr", 10, "xy", Map.of(new Fingerprint("x", "renew"), 5)).gate("pr", BASE);
+    assertThat(played.digest("pr").issues()).anyMatch(it -> it.id().equals(first.id()));
+  }
+
+  @Test
+  void aJudgementWaitsForItsTurn() throws Exception {
+    var turns = new AtomicInteger();
+    Clock counting =
+        new Clock() {
+          @Override
+          public long nanoTime() {
+            return SYSTEM.nanoTime();
+          }
+
+          @Override
+          public Instant now() {
+            return SYSTEM.now();
+          }
+
+          @Override
+          public void sleep(Duration time) throws InterruptedException {
+            SYSTEM.sleep(time);
+          }
+
+          @Override
+          public <T> T await(Duration limit, TimedWait<T> wait) throws InterruptedException {
+            turns.incrementAndGet();
+            return SYSTEM.await(limit, wait);
+          }
+        };
+    DigestService digests = played.night("mon", 5).serviceOn(counting).digests();
+    digests.digest("mon", "s", MAIN, 1);
+    turns.set(0);
+    digests.digest("mon", "s", MAIN, 1);
+    assertThat(turns).as("though its count is kept").hasValue(1);
+  }
+
+  @Test
+  void everyRejectionCounts() throws Exception {
+    played.night("mon", 0);
+    for (int at = 0; at < 20_001; at++) {
+      var rejection = new Rejection("bad" + at, Rejections.problem("malformed", "no JSON"), "", 0);
+      played.write(tx -> Rejections.put(tx, "mon", rejection));
+    }
+    assertThat(played.digest("mon").runs()).isEqualTo(20_021);
+    assertThat(played.batches.summary("mon", "s", 1).rejected()).hasSize(20_001);
+    assertThat(played.batches.verdicts().page("mon", "s", null, 100).rejected()).hasSize(20_001);
   }
 
   @Test

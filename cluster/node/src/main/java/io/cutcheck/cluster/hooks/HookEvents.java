@@ -15,9 +15,9 @@ import io.cutcheck.cluster.gate.batch.BatchHead;
 import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.view.digest.BatchDigest;
 import io.cutcheck.view.issues.Issue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Makes the events that docs/teams.md lists. Each has a sentence for people, and a link. */
 public final class HookEvents {
@@ -27,20 +27,35 @@ public final class HookEvents {
 
   /** Stores what a gate is about to report, so that hooks hear of it whatever happens next. */
   public static void announce(Catalog catalog, BatchDigest digest, String site) throws Unavailable {
+    announce(catalog, digest, site, HookEvent.ISSUE_REPORTED, Issue::alarming);
+  }
+
+  /** Comes once the batch's night is recorded, since only that closes an issue. */
+  public static void announceGone(Catalog catalog, BatchDigest digest, String site)
+      throws Unavailable {
+    if (digest.issues().stream().anyMatch(HookEvents::isGone)) {
+      announce(catalog, digest, site, HookEvent.ISSUE_GONE, HookEvents::isGone);
+    }
+  }
+
+  private static boolean isGone(Issue issue) {
+    return "gone".equals(issue.state());
+  }
+
+  private static void announce(
+      Catalog catalog, BatchDigest digest, String site, String type, Predicate<Issue> which)
+      throws Unavailable {
     if (catalog.readRecent(new Outbox.Queues()).isEmpty()
         || !(catalog.readRecent(new BatchHead.Find(digest.batch(), null)).head()
             instanceof BatchHead head)) {
       return;
     }
     BatchRow batch = head.row();
-    var events = new ArrayList<HookEvent>();
-    for (Issue issue : digest.issues()) {
-      if (issue.alarming()) {
-        events.add(about(HookEvent.ISSUE_REPORTED, issue, batch, digest, site));
-      } else if ("gone".equals(issue.state()) && batch.declared().line() != null) {
-        events.add(about(HookEvent.ISSUE_GONE, issue, batch, digest, site));
-      }
-    }
+    List<HookEvent> events =
+        digest.issues().stream()
+            .filter(which)
+            .map(it -> about(type, it, batch, digest, site))
+            .toList();
     int from = 0;
     do {
       int to = Math.min(from + Announce.MOST_EVENTS, events.size());

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.gate.Night;
+import io.cutcheck.cluster.catalog.gate.RecordNight;
+import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
@@ -106,8 +108,18 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
     if (night == null) {
       throw new HttpProblem(400, "the body must be the night that GET .../gate has given");
     }
-    GateRoutes.reply(
-        call, batches.record(call.asSent(), call.name("batch"), call.name("suite"), night));
+    RecordNight.Recorded recorded =
+        batches.record(call.asSent(), call.name("batch"), call.name("suite"), night);
+    if (night.whole() && !catalog.readRecent(new Outbox.Queues()).isEmpty()) {
+      GateReport now =
+          batches
+              .digests()
+              .report(call.name("batch"), call.name("suite"), Baseline.NONE, USUAL_NAMES, site);
+      if (now.night() != null && night.questions().equals(now.night().questions())) {
+        HookEvents.announceGone(catalog, now.digest(), site);
+      }
+    }
+    GateRoutes.reply(call, recorded);
   }
 
   /** Names are hidden before a text is made of them. */

@@ -241,7 +241,10 @@ public final class HttpCall implements PeerEndpoint.Request {
   }
 
   <T> T json(ObjectReader reader, int mostBytes) throws IOException {
-    byte[] bytes = bytes(mostBytes);
+    return json(reader, bytes(mostBytes));
+  }
+
+  static <T> T json(ObjectReader reader, byte[] bytes) {
     T value;
     try {
       value = reader.readValue(bytes);

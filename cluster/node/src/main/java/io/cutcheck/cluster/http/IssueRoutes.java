@@ -2,8 +2,11 @@ package io.cutcheck.cluster.http;
 
 import static io.cutcheck.cluster.http.GateRoutes.answering;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import io.cutcheck.cluster.gate.issues.IssueService;
+import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 
 /**
@@ -19,6 +22,12 @@ record IssueRoutes(IssueService issues) {
 
   /** What a person sends. Only a merge has {@code into}, and only a resolution a line. */
   private record Triage(String into, String note, boolean anyCause, String line) {}
+
+  /** A misspelt "line" would resolve an issue on every line. */
+  private static final ObjectReader STRICT =
+      HttpJson.MAPPER
+          .readerFor(Triage.class)
+          .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   void addTo(Routes routes) {
     routes.listing(
@@ -85,10 +94,9 @@ record IssueRoutes(IssueService issues) {
   }
 
   private static Triage triage(HttpCall call) throws IOException {
+    byte[] body = call.bytes(MOST_BYTES);
     Triage triage =
-        call.length() == 0
-            ? new Triage(null, null, false, null)
-            : call.json(Triage.class, MOST_BYTES);
+        body.length == 0 ? new Triage(null, null, false, null) : HttpCall.json(STRICT, body);
     if (triage.note() != null && triage.note().length() > LONGEST_NOTE) {
       throw new HttpProblem(400, "a note may have " + LONGEST_NOTE + " characters");
     }

@@ -50,7 +50,7 @@ class BatchEndsTest {
   void aHookThatIsAddedWhileTheBatchIsChecked(String state) {
     client.send(client.upload("r", "b"));
     long id = client.batch("b").orElseThrow().id();
-    var gate = "since".equals(state) ? null : new GateRow("", "", 0, 1, 1, new byte[0]);
+    var gate = "since".equals(state) ? null : new GateRow("", "", 0, 1, 1, 0, new byte[0]);
     switch (state) {
       case "full" -> client.run(new DeclareBatch(client.now(), "b", null, null, 1, ""));
       case "stopped" -> client.run(new StopBatch(client.now(), "b"));

@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.catalog.gate;
 
+import java.util.List;
+
 /**
  * What a gate has answered for one batch and one version of a suite.
  *
@@ -8,6 +10,7 @@ package io.cutcheck.cluster.catalog.gate;
  * @param countedAt the block that had last changed the batch
  * @param runs how many it had
  * @param expectedRuns more than that if it was short
+ * @param exit its exit code; null if 4.0 has stored it
  * @param answer compressed JSON, which only the gate reads
  */
 public record GateRow(
@@ -16,4 +19,14 @@ public record GateRow(
     long countedAt,
     int runs,
     int expectedRuns,
-    byte[] answer) {}
+    Integer exit,
+    byte[] answer) {
+  private static final List<Integer> MILDEST_FIRST = List.of(0, 3, 2, 1, 4);
+
+  /** Also if that is not known. */
+  boolean isGraverThan(GateRow other) {
+    return exit == null
+        || other.exit == null
+        || MILDEST_FIRST.indexOf(exit) > MILDEST_FIRST.indexOf(other.exit);
+  }
+}

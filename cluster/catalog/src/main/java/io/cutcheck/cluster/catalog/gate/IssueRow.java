@@ -64,6 +64,11 @@ public record IssueRow(
           bug.question(), bug.wording(), bug.key(), rate.failed(), rate.runs(), line);
     }
 
+    /** Says that nothing is muted on the line, which would otherwise get the general rates. */
+    public static MutedFailure noneOn(String line) {
+      return new MutedFailure("", "", "", 0, 0, line);
+    }
+
     public Bug bug() {
       return new Bug(question, wording, key);
     }

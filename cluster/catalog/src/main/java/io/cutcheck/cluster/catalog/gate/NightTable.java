@@ -97,6 +97,11 @@ public final class NightTable {
         .map(json -> CatalogCodec.read(json, Night.class));
   }
 
+  /** What the batch's own gates have recorded so far. */
+  public static Optional<Night> own(Rows rows, String suite, String line, long batchId) {
+    return NUMBERS.get(rows, batchId, suite).flatMap(number -> get(rows, suite, line, number));
+  }
+
   /** The batch's nights stay in their line. */
   public static void detach(Transaction tx, long batchId) {
     NUMBERS.scan(tx, batchId).toList().forEach(entry -> tx.write(entry.key(), null));

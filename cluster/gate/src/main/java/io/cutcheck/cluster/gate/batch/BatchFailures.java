@@ -19,14 +19,20 @@ import java.util.stream.Collectors;
  *
  * @param size how many runs it has, checked or not
  * @param asked by the questions' names
+ * @param logs a hash of its runs' logs, or null
  */
 public record BatchFailures(
-    long batchId, int size, boolean whole, Map<String, Night.Asked> asked, NightFailures runs) {
+    long batchId,
+    int size,
+    boolean whole,
+    Map<String, Night.Asked> asked,
+    NightFailures runs,
+    String logs) {
   /** A short batch closes no question. */
   public BatchFailures cutShort() {
     var open = new TreeMap<>(asked);
     open.replaceAll((_, it) -> new Night.Asked(it.question(), it.wording(), it.decided(), false));
-    return new BatchFailures(batchId, size, false, open, runs);
+    return new BatchFailures(batchId, size, false, open, runs, logs);
   }
 
   /** What it takes of the heap, roughly. */
@@ -86,6 +92,8 @@ public record BatchFailures(
         List.copyOf(asked.values()),
         failures,
         List.of(),
-        issueRuns);
+        issueRuns,
+        null,
+        logs);
   }
 }

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.GateProblem;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,11 +28,13 @@ public final class BatchReader {
    * What a batch has besides its members.
    *
    * @param kept those of the runs that are only listed, since pins have kept them
+   * @param logs a hash of all its members' logs, or null
    * @param steady whether all pages were of one state
    */
   public record Rest(
       BatchRow row,
       int members,
+      String logs,
       Set<String> kept,
       List<Rejection> rejections,
       List<Long> millis,
@@ -96,6 +99,7 @@ public final class BatchReader {
     var kept = new TreeSet<String>();
     ReadMembers.Page first = null;
     int members = 0;
+    Long logs = 0L;
 
     for (String after = null; ; ) {
       ReadMembers.Page page =
@@ -107,9 +111,12 @@ public final class BatchReader {
                   detail,
                   after,
                   Math.max(enough, SMALLEST_PAGE),
-                  false));
+                  false,
+                  null));
       first = first == null ? page : first;
-      page.rejections().forEach(rejection -> rejections.put(rejection.name(), rejection));
+      rejectionsFrom(page, enough)
+          .forEach(rejection -> rejections.put(rejection.name(), rejection));
+      logs = logs == null || page.logs() == null ? null : Long.valueOf(logs + page.logs());
       List<ReadMembers.Run> runs = page.runs().unpacked();
       runs.forEach(each);
       kept.addAll(page.kept());
@@ -119,6 +126,7 @@ public final class BatchReader {
         return new Rest(
             page.batch(),
             members,
+            logs == null ? null : Long.toHexString(logs),
             kept,
             List.copyOf(rejections.values()),
             page.millis(),
@@ -127,5 +135,26 @@ public final class BatchReader {
       }
       after = runs.getLast().name();
     }
+  }
+
+  /** Those that the page has and all that follow them, or at least so many. */
+  List<Rejection> rejectionsFrom(ReadMembers.Page page, int enough) throws Unavailable {
+    BatchRow batch = page.batch();
+    var all = new ArrayList<>(page.rejections());
+    for (int last = all.size();
+        last == ReadMembers.MOST_REJECTIONS
+            && all.size() < Math.min(enough, batch.counts().rejected()); ) {
+      String after = all.getLast().name();
+      ReadMembers.Page more =
+          catalog.readRecent(
+              new ReadMembers(
+                  batch.name(), batch.id(), null, ReadMembers.Detail.STATUSES, null, 1, false, after));
+      if (more.logs() == null) {
+        throw new Unavailable("a node that is yet to be upgraded can't list so many rejections");
+      }
+      all.addAll(more.rejections());
+      last = more.rejections().size();
+    }
+    return all;
   }
 }

@@ -188,7 +188,8 @@ public final class BatchTally {
             rest.members(),
             true,
             asked,
-            accumulator.failures(row.name(), version.shown())),
+            accumulator.failures(row.name(), version.shown()),
+            rest.logs()),
         doubted || !unknownStrings.inEveryRun().isEmpty(),
         rest.inDoubt(),
         contentHash);

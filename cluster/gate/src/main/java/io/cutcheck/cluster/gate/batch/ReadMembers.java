@@ -1,5 +1,7 @@
 package io.cutcheck.cluster.gate.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutcheck.cluster.catalog.Query;
 import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.Rows;
@@ -22,6 +24,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * One page of a batch's members, by name, each with what one version of a suite has found in it.
@@ -29,6 +33,7 @@ import java.util.TreeMap;
  * @param version null for none
  * @param after the last name of the page before, or null
  * @param forClient whether runs that no client has been told of are left out, whatever the detail
+ * @param afterRejection not null for a page of no members, and the rejections after that name
  */
 public record ReadMembers(
     String batch,
@@ -37,10 +42,11 @@ public record ReadMembers(
     Detail detail,
     String after,
     int limit,
-    boolean forClient)
+    boolean forClient,
+    String afterRejection)
     implements Query<ReadMembers.Page> {
   private static final int PAGE_BYTES = 2 << 20;
-  private static final int MOST_REJECTIONS = 10_000;
+  static final int MOST_REJECTIONS = 10_000;
   private static final int MOST_MERGED = 1000;
 
   /** How much is read of each member. */
@@ -93,13 +99,15 @@ public record ReadMembers(
   /**
    * @param inDoubt whether a forced rebuild may have lost some of its runs
    * @param kept those of the runs that are no members
-   * @param rejections only on the first page and the last
+   * @param logs the sum of the hashes of these members' logs; null if 4.0 has answered
+   * @param rejections the first so many; only on the first page and the last
    * @param millis what each question has taken in all; only on the last page
    */
   public record Page(
       BatchRow batch,
       boolean inDoubt,
       PackedMembers runs,
+      Long logs,
       List<String> kept,
       List<Rejection> rejections,
       List<Long> millis,
@@ -116,6 +124,7 @@ public record ReadMembers(
     var runs = new ArrayList<Run>();
     var join = new ResultJoin(rows, batchId, version);
     int bytes = 0;
+    long logs = 0;
     boolean withKept = detail == Detail.KNOWN_STATUSES && row.counts().kept() > 0;
     int most = withKept ? Math.min(limit, MOST_MERGED) : limit;
     int hidden =
@@ -126,14 +135,23 @@ public record ReadMembers(
                 : MemberTable.MEMBERS.after(rows, after, batchId).map(Table.Entry::value))
             .filter(member -> hidden == 0 || MemberTable.isShown(rows, member))
             .iterator();
-    while (bytes < PAGE_BYTES && runs.size() < most && members.hasNext()) {
-      runs.add(run(rows, join, members.next()));
+    while (afterRejection == null
+        && bytes < PAGE_BYTES
+        && runs.size() < most
+        && members.hasNext()) {
+      MemberRow member = members.next();
+      logs += detail == Detail.ALL ? hashOfLogs(member) : 0;
+      runs.add(run(rows, join, member));
       bytes += runs.getLast().bytes();
     }
     boolean last = !members.hasNext();
     List<Rejection> rejections =
         after == null || last
-            ? Rejections.REJECTIONS.values(rows, batchId).limit(MOST_REJECTIONS).toList()
+            ? Rejections.REJECTIONS
+                .after(rows, afterRejection, batchId)
+                .map(Table.Entry::value)
+                .limit(MOST_REJECTIONS)
+                .toList()
             : List.of();
     List<Long> millis = last && version != null ? CostTable.of(rows, batchId, version) : List.of();
     List<String> kept =
@@ -142,7 +160,17 @@ public record ReadMembers(
             .filter(run -> withKept && KeptRuns.KEPT.has(rows, batch, run))
             .toList();
     return new Page(
-        row, Doubt.covers(rows, row), PackedMembers.of(runs), kept, rejections, millis, last);
+        row, Doubt.covers(rows, row), PackedMembers.of(runs), logs, kept, rejections, millis, last);
+  }
+
+  /** Whatever the run's name. One of which nothing is known is like no other. */
+  private static long hashOfLogs(MemberRow member) {
+    String known =
+        Stream.of(member.sent().digest(), member.tarHash())
+            .filter(it -> it != null && !it.isEmpty())
+            .findFirst()
+            .orElseGet(() -> Long.toString(member.runId()));
+    return UUID.nameUUIDFromBytes(known.getBytes(UTF_8)).getMostSignificantBits();
   }
 
   private Run run(Rows rows, ResultJoin join, MemberRow member) {

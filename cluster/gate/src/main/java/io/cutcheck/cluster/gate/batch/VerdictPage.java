@@ -14,7 +14,7 @@ import java.util.Map;
  * @param inDoubt whether a forced rebuild may have lost some of the batch's runs
  * @param shortfall null unless the batch is short
  * @param rejections how many the batch has
- * @param rejected up to 10,000 of those, on the first page and again on the last
+ * @param rejected those, on the first page and again on the last
  * @param next the name after which the next page begins; null on the last
  */
 public record VerdictPage(

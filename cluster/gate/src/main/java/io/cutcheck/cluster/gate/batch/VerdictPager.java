@@ -34,7 +34,7 @@ public final class VerdictPager {
     long id = found.head().row().id();
     ReadMembers.Page page =
         catalog.readRecent(
-            new ReadMembers(batch, id, version, ReadMembers.Detail.ALL, after, most, true));
+            new ReadMembers(batch, id, version, ReadMembers.Detail.ALL, after, most, true, null));
     List<RunVerdicts> runs =
         page.runs().unpacked().stream().map(run -> verdicts(run, questions.size())).toList();
     return new VerdictPage(
@@ -46,7 +46,7 @@ public final class VerdictPager {
         suite == null ? found.head().shortfall() : found.shortfall(),
         runs,
         page.batch().counts().rejected(),
-        page.rejections().stream().map(RejectedUpload::of).toList(),
+        reader.rejectionsFrom(page, Integer.MAX_VALUE).stream().map(RejectedUpload::of).toList(),
         page.last() ? null : runs.getLast().run());
   }
 

@@ -32,13 +32,17 @@ public final class BatchJudge {
   private final ReadRecords.Records records;
   private final KnownIssues known;
 
-  public BatchJudge(Catalog catalog, Counted counted, String suite) throws Unavailable {
+  /**
+   * @param named the issues to which the batch's standing has given its fingerprints
+   */
+  public BatchJudge(Catalog catalog, Counted counted, String suite, Map<Fingerprint, String> named)
+      throws Unavailable {
     this.catalog = catalog;
     this.counted = counted;
     this.suite = suite;
     ownLine = Baseline.of(counted.row()).nightsOf();
     records = catalog.readRecent(new ReadRecords(suite, ownLine, counted.row().id()));
-    known = new KnownIssues(records.issues());
+    known = new KnownIssues(records.issues()).with(named);
   }
 
   public KnownIssues known() {
@@ -113,6 +117,7 @@ public final class BatchJudge {
                     lastSeen.get(it.getKey()),
                     owners.ownersOf(it.getValue()),
                     answer.allowance(it.getValue())))
+        .filter(it -> it.allowance() != null)
         .toList();
   }
 }

@@ -1,13 +1,17 @@
 package io.cutcheck.cluster.gate.decision;
 
+import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.batch.BatchFailures;
 import io.cutcheck.cluster.gate.history.KnownIssues;
 import io.cutcheck.cluster.gate.history.LineBugs;
 import io.cutcheck.cluster.gate.history.LineMutes;
+import io.cutcheck.cluster.gate.history.NightRates;
 import io.cutcheck.cluster.gate.history.RecordedLine;
+import io.cutcheck.view.issues.Fingerprint;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The gate's rule: only a record excuses a failure. It is a function of the batch, the line's
@@ -24,14 +28,16 @@ public record Gate(BatchFailures tonight, NightComparison answer, NightCompariso
       BatchFailures tonight, RecordedLine line, Optional<Night> since, KnownIssues known) {
     var bugs = new LineBugs(line, known);
     var mutes = new LineMutes(known, line, bugs);
-    var byLine = new NightComparison(tonight, line, bugs, mutes, known);
+    var rates = new NightRates(tonight.reportedWhole(Fingerprint::question));
+    Predicate<Bug> resolved = bug -> bugs.forbids(bug, rates);
+    var byLine = new NightComparison(tonight, line, bugs, mutes, resolved, known);
     if (since.isEmpty()) {
       return new Gate(tonight, byLine, byLine);
     }
     RecordedLine other = RecordedLine.of(List.of(vouchedFor(since.get())));
     return new Gate(
         tonight,
-        new NightComparison(tonight, other, new LineBugs(other, known), mutes, known),
+        new NightComparison(tonight, other, new LineBugs(other, known), mutes, resolved, known),
         byLine);
   }
 
@@ -46,7 +52,8 @@ public record Gate(BatchFailures tonight, NightComparison answer, NightCompariso
         it.failures(),
         List.of(),
         it.issueRuns(),
-        List.of());
+        List.of(),
+        null);
   }
 
   public boolean hasUnexcused() {

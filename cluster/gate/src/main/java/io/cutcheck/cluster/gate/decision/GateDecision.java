@@ -15,14 +15,11 @@ import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -33,56 +30,47 @@ import java.util.stream.Stream;
 
 /**
  * The gate's rule. A failure is <i>news</i> unless its bug is open on the line and within its
- * allowance, and <i>alarming</i> if it is news that no mute or merge excuses either. How failures
- * are grouped into issues has no part in that. {@link ErrorBudget} counts the tests that are made
- * here. What rests on records from before 4.0 must also pass {@link OlderRule}.
+ * allowance, and <i>alarming</i> if it is news that no mute or merge excuses either. Nothing
+ * excuses what is resolved. How failures are grouped into issues has no part in that. {@link
+ * ErrorBudget} counts the tests that are made here. What rests on records from before 4.0 must also
+ * pass {@link OlderRule}.
  */
 final class GateDecision {
-  /** One bug's allowance, and the level at which it is held to that. */
-  private record RateLimit(AllowedRates rates, FisherTest chance) {}
-
   private final BatchFailures tonight;
   private final LineBugs line;
   private final LineMutes mutes;
   private final OlderRule older;
+  private final Predicate<Bug> resolved;
   private final ErrorBudget budget;
-  private final Map<Bug, FisherTest> ofCommonest = new HashMap<>();
+  private final RateLimits limits;
   private final Map<Bug, News> news = new HashMap<>();
+  private final Set<Bug> returned = new HashSet<>();
   private final Set<Bug> muted = new HashSet<>();
   private final Set<Bug> beyondMute = new HashSet<>();
   private final Set<Bug> merged = new HashSet<>();
 
   /**
+   * @param resolved whether a resolution forbids to excuse a bug
    * @param merges the ids of the fingerprints that people have called one bug, for each such bug
    */
   GateDecision(
       BatchFailures tonight,
       LineBugs line,
       LineMutes mutes,
+      Predicate<Bug> resolved,
       Collection<Set<String>> merges,
       OlderRule older) {
     this.older = older;
+    this.resolved = resolved;
     this.tonight = tonight;
     this.line = line;
     this.mutes = mutes;
     budget = ErrorBudget.among(Stream.concat(line.open(), mutes.bugs()));
-    line.open()
-        .filter(bug -> !mutes.covers(bug) && line.hasOneCount(bug))
-        .collect(Collectors.groupingBy(bug -> List.of(bug.question(), bug.wording())))
-        .forEach((_, young) -> favourCommonest(young));
+    limits = new RateLimits(tonight, line, mutes, budget);
     tonight.runs().fingerprints().stream()
         .map(tonight::bugOf)
         .collect(Collectors.groupingBy(Bug::question))
         .forEach((_, failing) -> judge(failing, merges));
-  }
-
-  private void favourCommonest(List<Bug> young) {
-    Bug commonest =
-        Collections.max(
-            young,
-            Comparator.<Bug>comparingDouble(bug -> line.record(bug).first().share())
-                .thenComparing(Bug::key));
-    ofCommonest.put(commonest, budget.ofCommonest(commonest, young.size()));
   }
 
   /** Of one question. */
@@ -90,27 +78,29 @@ final class GateDecision {
     Bug some = failing.getFirst();
     List<Bug> open = line.open().filter(some::hasQuestionOf).toList();
     for (Bug bug : failing) {
+      if (resolved.test(bug)) {
+        returned.add(bug);
+        news.put(bug, News.BACK);
+        continue;
+      }
       whyNews(bug).ifPresent(why -> news.put(bug, why));
       if (mutes.has(bug) && !isOverflow(bug)) {
-        (exceeds(bug, ofMute(bug)) ? beyondMute : muted).add(bug);
+        (exceeds(bug, limits.ofMute(bug)) ? beyondMute : muted).add(bug);
       }
     }
     merges.forEach(ids -> holdToMerge(failing, open, ids));
     holdTogether(
-        mutes.bugs().filter(some::hasQuestionOf).filter(mutes::has).toList(),
+        limits.mutedWith(some),
         mutes::allowance,
         bug -> {
           muted.remove(bug);
           beyondMute.add(bug);
         });
     mutes.ofAnyCause(some).ifPresent(allowance -> holdToAnyCause(failing, allowance));
-    // A muted bug that rises must not bring blame on the others.
-    open.stream()
-        .filter(bug -> line.record(bug).firstNights() > 0)
-        .collect(Collectors.partitioningBy(mutes::covers))
-        .forEach(
-            (_, bugs) ->
-                holdTogether(bugs, line::allowance, bug -> news.put(bug, News.ESCALATING)));
+    for (boolean covered : List.of(false, true)) {
+      holdTogether(
+          limits.openWith(some, covered), line::allowance, bug -> news.put(bug, News.ESCALATING));
+    }
     failing.forEach(this::holdToOlderRule);
   }
 
@@ -129,20 +119,11 @@ final class GateDecision {
     if (line.state(bug) != State.OPEN) {
       return Optional.of(News.BACK);
     }
-    return Optional.of(News.ESCALATING).filter(_ -> exceeds(bug, ofLine(bug)));
+    return Optional.of(News.ESCALATING).filter(_ -> exceeds(bug, limits.ofLine(bug)));
   }
 
-  private RateLimit ofLine(Bug bug) {
-    return new RateLimit(
-        line.allowance(List.of(bug)), ofCommonest.getOrDefault(bug, budget.ofRate(bug)));
-  }
-
-  private RateLimit ofMute(Bug bug) {
-    return new RateLimit(mutes.allowance(List.of(bug)), budget.ofRate(bug));
-  }
-
-  private boolean exceeds(Bug bug, RateLimit limit) {
-    return limit.chance.exceeds(tonight.rate(List.of(bug)), limit.rates);
+  private boolean exceeds(Bug bug, RateLimits.Limit limit) {
+    return limit.chance().exceeds(tonight.rate(List.of(bug)), limit.rates());
   }
 
   /** What a batch has beyond its limit on fingerprints may be anything. */
@@ -196,7 +177,9 @@ final class GateDecision {
 
   private void holdToAnyCause(List<Bug> failing, AllowedRates allowance) {
     boolean isBeyond = budget.ofRate(failing.getFirst()).exceeds(tonight.rate(failing), allowance);
-    failing.stream().filter(mutes::coversAnyCause).forEach((isBeyond ? beyondMute : muted)::add);
+    failing.stream()
+        .filter(it -> !returned.contains(it))
+        .forEach((isBeyond ? beyondMute : muted)::add);
   }
 
   /** Those that the line has never reported share the allowance of the open ones. */
@@ -222,8 +205,7 @@ final class GateDecision {
   }
 
   private boolean exceeds(List<Bug> bugs, Function<List<Bug>, AllowedRates> allowance) {
-    FisherTest chance = bugs.size() == 1 ? budget.ofRate(bugs.getFirst()) : budget.ofJointRate();
-    return chance.exceeds(tonight.rate(bugs), allowance.apply(bugs));
+    return limits.chanceOf(bugs).exceeds(tonight.rate(bugs), allowance.apply(bugs));
   }
 
   private static String idOf(Bug bug) {
@@ -257,59 +239,22 @@ final class GateDecision {
     return asked(prints).map(line::state);
   }
 
-  /** That of the commonest of these which the line or a mute excuses. */
+  /** Of all of these together that the line or a mute excuses. */
   Optional<Issue.Allowance> allowance(List<Fingerprint> prints) {
+    return limits.describe(excusable(prints));
+  }
+
+  /** Those that the line or a mute would excuse at some rate. */
+  List<Bug> excusable(List<Fingerprint> prints) {
     return asked(prints)
-        .filter(bug -> !allowances(bug).isEmpty())
-        .max(Comparator.comparing(this::highestAllowance, Rate.LOWEST_FIRST))
-        .map(this::describe);
+        .filter(bug -> line.state(bug) == State.OPEN || mutes.covers(bug))
+        .filter(bug -> !resolved.test(bug))
+        .toList();
   }
 
   private Stream<Bug> asked(List<Fingerprint> prints) {
     return prints.stream()
         .filter(it -> tonight.asked().containsKey(it.question()))
         .map(tonight::bugOf);
-  }
-
-  /** A failure must exceed each of them. */
-  private List<RateLimit> allowances(Bug bug) {
-    var all = new ArrayList<RateLimit>();
-    if (line.state(bug) == State.OPEN) {
-      all.add(ofLine(bug));
-    }
-    if (mutes.has(bug)) {
-      all.add(ofMute(bug));
-    }
-    mutes
-        .ofAnyCause(bug)
-        .filter(_ -> mutes.coversAnyCause(bug))
-        .ifPresent(it -> all.add(new RateLimit(it, budget.ofRate(bug))));
-    return all;
-  }
-
-  private Rate highestAllowance(Bug bug) {
-    return allowances(bug).stream()
-        .map(it -> it.rates.lower())
-        .max(Rate.LOWEST_FIRST)
-        .orElseThrow();
-  }
-
-  private Issue.Allowance describe(Bug bug) {
-    int runs = tonight.rate(List.of(bug)).runs();
-    OptionalInt least =
-        allowances(bug).stream()
-            .mapToInt(it -> it.chance.leastExceeding(runs, it.rates).orElse(runs + 1))
-            .max()
-            .stream()
-            .filter(it -> it <= runs)
-            .findFirst();
-    Rate allowance = highestAllowance(bug);
-    return new Issue.Allowance(
-        bug.question(),
-        bug.key(),
-        allowance.failed(),
-        allowance.runs(),
-        least.isPresent() ? least.getAsInt() : null,
-        least.isPresent() ? (double) least.getAsInt() / runs : null);
   }
 }

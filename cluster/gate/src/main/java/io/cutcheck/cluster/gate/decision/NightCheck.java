@@ -30,6 +30,7 @@ public final class NightCheck {
         && night
             .seen()
             .allMatch(it -> prints.contains(List.of(it.question(), it.key(), it.fingerprint())))
+        && (night.logs() == null || night.logs().length() <= LONGEST_LABEL)
         && night.issueRuns().size() <= prints.size()
         && names.allMatch(it -> it == null || it.length() <= NameRule.LONGEST + LONGEST_LABEL);
   }

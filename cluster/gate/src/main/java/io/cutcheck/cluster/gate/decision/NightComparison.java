@@ -1,12 +1,15 @@
 package io.cutcheck.cluster.gate.decision;
 
+import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord.State;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
+import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.gate.batch.BatchFailures;
 import io.cutcheck.cluster.gate.history.KnownIssues;
 import io.cutcheck.cluster.gate.history.LineBugs;
 import io.cutcheck.cluster.gate.history.LineMutes;
 import io.cutcheck.cluster.gate.history.News;
+import io.cutcheck.cluster.gate.history.NightRates;
 import io.cutcheck.cluster.gate.history.RecordedLine;
 import io.cutcheck.cluster.gate.older.OlderRule;
 import io.cutcheck.view.issues.Fingerprint;
@@ -58,14 +61,26 @@ public final class NightComparison {
   private final Set<Fingerprint> unseen;
   private final String lineName;
   private final LineBugs bugs;
+  private final LineMutes mutes;
+  private final NightRates rates;
+
+  /** The line's open bugs that tonight shows to be absent. */
+  private final Set<Bug> closed;
+
   private final GateDecision rule;
   private final Map<String, IssueNights> issues = new LinkedHashMap<>();
 
   /**
    * @param bugs those of that line
+   * @param resolved whether a resolution forbids to excuse a bug
    */
   public NightComparison(
-      BatchFailures tonight, RecordedLine line, LineBugs bugs, LineMutes mutes, KnownIssues known) {
+      BatchFailures tonight,
+      RecordedLine line,
+      LineBugs bugs,
+      LineMutes mutes,
+      Predicate<Bug> resolved,
+      KnownIssues known) {
     this.tonight = tonight;
     this.known = known;
     this.bugs = bugs;
@@ -77,11 +92,20 @@ public final class NightComparison {
     line.nights().forEach(night -> nights.add(new NightCounts(night, counts)));
     rule =
         new GateDecision(
-            tonight, bugs, mutes, known.merges(), new OlderRule(tonight, line, mutes, known));
+            tonight,
+            bugs,
+            mutes,
+            resolved,
+            known.merges(),
+            new OlderRule(tonight, line, mutes, known));
     nights.forEach(sorter::remember);
     unseen = prints().stream().filter(it -> sorter.issueOf(it) == null).collect(Collectors.toSet());
     variants = sorter.sort(tonight.runs());
-    nights.add(new NightCounts(tonight.reportedWhole(sorter::issueOf), counts));
+    Night night = tonight.reportedWhole(sorter::issueOf);
+    nights.add(new NightCounts(night, counts));
+    rates = new NightRates(night);
+    closed = lineName == null ? Set.of() : Set.copyOf(bugs.closedBy(night));
+    this.mutes = mutes;
     sorter.shown().forEach((id, prints) -> issues.put(id, new IssueNights(prints, nights)));
   }
 
@@ -134,9 +158,9 @@ public final class NightComparison {
         : shownIssueOf(print);
   }
 
-  /** Of some that are open. */
+  /** Null if a resolution forbids to excuse any of them. */
   Issue.Allowance allowance(List<Fingerprint> prints) {
-    return rule.allowance(prints).orElseThrow();
+    return rule.allowance(prints).orElse(null);
   }
 
   /** What a mute excuses stays news to the line, but is shown as that only on its first night. */
@@ -153,8 +177,21 @@ public final class NightComparison {
     return prints().stream().filter(wanted).collect(Collectors.toSet());
   }
 
+  /**
+   * On a line, whether tonight is the first after which nothing would excuse the issue's return.
+   */
   boolean endsTonight(Issue issue) {
-    return issues.containsKey(issue.id()) && issues.get(issue.id()).endsTonight();
+    IssueNights its = issues.get(issue.id());
+    if (its == null || lineName == null) {
+      return its != null && its.endsTonight();
+    }
+    return its.tonights().isEmpty()
+        && rule.excusable(its.prints()).stream()
+            .allMatch(it -> closed.contains(it) && !mutes.covers(it))
+        && its.prints().stream()
+            .filter(it -> tonight.asked().containsKey(it.question()))
+            .map(tonight::bugOf)
+            .anyMatch(it -> closed.contains(it) || bugs.isConfirmedAsFixed(it, rates));
   }
 
   public List<Issue> issues() {
@@ -170,6 +207,18 @@ public final class NightComparison {
         .toList();
   }
 
+  private String state(IssueNights issue, Marks marks, IssueNights.OfLines lines) {
+    List<Fingerprint> now = issue.tonights();
+    if (now.stream().anyMatch(marks.novel()::contains)) {
+      return "new";
+    }
+    if (now.stream().anyMatch(marks.back()::contains)) {
+      return "back";
+    }
+    // On a line, only the gate can say that a bug had gone.
+    return lineName == null || now.isEmpty() ? issue.state(lines) : "ongoing";
+  }
+
   private Issue describe(
       String id, Marks marks, IssueNights.OfLines lines, List<Issue.Merged> merged) {
     IssueNights issue = issues.get(id);
@@ -177,10 +226,9 @@ public final class NightComparison {
     List<Issue.Night> counts = issue.counts();
     List<Issue.Night> having = counts.stream().filter(night -> night.failed() > 0).toList();
     Set<State> states = rule.states(issue.prints()).collect(Collectors.toSet());
-    boolean isNew = now.stream().anyMatch(marks.novel()::contains);
     return new Issue(
         id,
-        isNew ? "new" : now.stream().anyMatch(marks.back()::contains) ? "back" : issue.state(lines),
+        state(issue, marks, lines),
         now.stream().anyMatch(marks.escalating()::contains),
         now.stream().anyMatch(marks.alarming()::contains),
         known.mute(id).isPresent(),

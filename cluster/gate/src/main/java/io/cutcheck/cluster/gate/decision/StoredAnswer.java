@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -83,12 +84,22 @@ public record StoredAnswer(
     return as(judgement.state(), source);
   }
 
+  /** The issue of each fingerprint that it names. */
+  public Map<Fingerprint, String> named() {
+    var issueOf = new HashMap<Fingerprint, String>();
+    for (Issue issue : issues) {
+      issue
+          .symptoms()
+          .forEach(it -> issueOf.put(new Fingerprint(it.question(), it.key()), issue.id()));
+    }
+    groups.forEach(it -> issueOf.put(it.print, it.issue));
+    return issueOf;
+  }
+
   /** The counts must be those for which it was given. */
   public BatchDigest appliedTo(BatchDigest counts) {
-    var issueOf = new HashMap<Fingerprint, String>();
-    groups.forEach(it -> issueOf.put(it.print, it.issue));
     return (shortfall == null ? counts : counts.cutShort())
-        .judged(judgement, shortfall, since, issues, dormant, issueOf::get);
+        .judged(judgement, shortfall, since, issues, dormant, named()::get);
   }
 
   /** Its links lead to the page at {@code site}. */

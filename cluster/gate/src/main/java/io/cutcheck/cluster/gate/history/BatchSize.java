@@ -102,7 +102,7 @@ public final class BatchSize {
             .mapToInt(Night::runs)
             .summaryStatistics();
     int largest = Math.max(0, sizes.getMax());
-    boolean isShort = sizes.getMin() == largest ? runs < largest : 10L * runs < 9L * largest;
+    boolean isShort = runs < Math.min(sizes.getMin(), largest) || 10L * runs < 9L * largest;
     return shortOf(runs, isShort ? largest : runs, false);
   }
 }

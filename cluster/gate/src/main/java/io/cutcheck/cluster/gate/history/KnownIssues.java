@@ -66,6 +66,16 @@ public final class KnownIssues {
     return Optional.ofNullable(rows.get(id)).map(row -> row.mute().value());
   }
 
+  /** The block that has muted its issue, or zero if that is not muted. */
+  long mutedAt(Fingerprint print) {
+    return issueOf(print)
+        .map(this::shownAs)
+        .map(rows::get)
+        .filter(row -> row.mute().value() != null)
+        .map(row -> row.mute().at())
+        .orElse(0L);
+  }
+
   /** While an issue is merged, only the other's mute counts. */
   public List<IssueRow> muted() {
     return rows.values().stream()

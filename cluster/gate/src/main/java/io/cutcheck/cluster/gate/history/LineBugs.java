@@ -3,11 +3,14 @@ package io.cutcheck.cluster.gate.history;
 import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.BugRecord.State;
+import io.cutcheck.cluster.catalog.gate.LineCheckpoint;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.Rate;
 import io.cutcheck.cluster.catalog.gate.Resolution;
 import io.cutcheck.view.issues.Fingerprint;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,44 +18,116 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Which bugs a line has open, and their allowances. It follows the stored facts in their order: a
- * night opens what it reports and closes what it lists, and a resolution closes what it names.
+ * night opens what it reports and closes what it lists, and a resolution closes what it names. What
+ * is resolved stays so, in every wording, until a night that was begun later fails on it.
  */
 public final class LineBugs {
+  private static final BinaryOperator<Resolution> LATER =
+      BinaryOperator.maxBy(Comparator.comparingLong(Resolution::at));
+
   private final Map<Bug, BugRecord> records = new LinkedHashMap<>();
   private final NavigableMap<Long, NightRates> nights = new TreeMap<>();
 
+  /** By a fingerprint's id, its last resolution. */
+  private final Map<String, Resolution> resolutions = new HashMap<>();
+
+  /** The ids of those that no night has failed on since. */
+  private final Set<String> resolved = new HashSet<>();
+
+  /** The open bugs that have been resolved, and that no whole night has been without since. */
+  private final Set<Bug> justResolved = new HashSet<>();
+
+  /** The ids of the fingerprints that were resolved after the batch's own night was recorded. */
+  private final Set<String> resolvedLater = new HashSet<>();
+
+  /** The resolved bugs that this batch or an earlier attempt has failed on, and when that began. */
+  private final Map<Bug, Long> toldSince = new HashMap<>();
+
+  private final NightRates own;
+  private final KnownIssues known;
+
   public LineBugs(RecordedLine line, KnownIssues known) {
-    line.checkpoint().bugs().forEach(it -> records.put(it.bug(), it));
+    this.known = known;
+    own = line.own() == null ? null : new NightRates(line.own());
+    NavigableMap<Long, List<Resolution>> byNight =
+        line.resolutions().stream()
+            .collect(
+                Collectors.groupingBy(Resolution::afterNight, TreeMap::new, Collectors.toList()));
     long number = line.firstNumber();
+    resume(
+        line.checkpoint(),
+        byNight.headMap(Math.max(number - 1, line.checkpoint().night())).values());
     for (Night night : line.nights()) {
       var rates = new NightRates(night);
       if (number > line.checkpoint().night()) {
-        resolve(line.resolutions(), number - 1);
-        OlderNights.withholdDoubtful(rates, this, known);
-        OlderNights.reopened(rates, this)
-            .forEach(bug -> records.put(bug, record(bug).closed(State.ABSENT)));
-        rates.bugs().forEach(bug -> records.computeIfAbsent(bug, BugRecord::unreported));
-        long at = number;
-        records.replaceAll((bug, it) -> rates.asks(bug) ? after(it, at, rates) : it);
-        close(rates.isOlder() ? OlderNights.closedBy(rates, this) : night.closes(), rates);
+        resolve(byNight.getOrDefault(number - 1, List.of()));
+        follow(number, rates);
       }
       nights.put(number, rates);
       number++;
     }
-    resolve(line.resolutions(), number - 1);
+    resolve(byNight.getOrDefault(number - 1, List.of()));
+    if (own != null) {
+      own.bugs().stream()
+          .filter(bug -> state(bug) == State.RESOLVED && tellsOfReturn(own, bug))
+          .forEach(bug -> toldSince.putIfAbsent(bug, own.night().begunAt()));
+    }
+    byNight
+        .tailMap(number)
+        .values()
+        .forEach(all -> all.forEach(it -> resolvedLater.addAll(it.fingerprints())));
+  }
+
+  /** Only a night that has failed on a resolved fingerprint leaves it open, or absent. */
+  private void resume(LineCheckpoint checkpoint, Collection<List<Resolution>> earlier) {
+    earlier.forEach(this::resolve);
+    checkpoint.bugs().stream()
+        .filter(
+            it -> !resolved.isEmpty() && (it.state() == State.OPEN || it.state() == State.ABSENT))
+        .forEach(it -> resolved.remove(idOf(it.bug())));
+    for (BugRecord it : checkpoint.bugs()) {
+      boolean isResolved = it.state() == State.UNREPORTED && isResolved(it.bug());
+      records.put(it.bug(), isResolved ? it.closed(State.RESOLVED) : it);
+    }
+  }
+
+  private void follow(long number, NightRates night) {
+    OlderNights.withholdDoubtful(night, this, known);
+    OlderNights.reopened(night, this)
+        .forEach(bug -> records.put(bug, record(bug).closed(State.ABSENT)));
+    night.bugs().forEach(bug -> records.put(bug, record(bug)));
+    for (Bug bug : night.bugs()) {
+      if (state(bug) == State.RESOLVED && tellsOfReturn(night, bug)) {
+        if (night.reports(bug)) {
+          records.put(bug, record(bug).closed(State.ABSENT));
+          resolved.remove(idOf(bug));
+        } else {
+          toldSince.putIfAbsent(bug, night.night().begunAt());
+        }
+      }
+    }
+    justResolved.removeIf(
+        bug -> state(bug) != State.RESOLVED || night.wouldShow(bug) && !night.bugs().contains(bug));
+    records.replaceAll((bug, it) -> night.asks(bug) ? after(it, number, night) : it);
+    close(night.isOlder() ? OlderNights.closedBy(night, this) : night.night().closes(), night);
+  }
+
+  /** A gate that took a bug for open, just before it was resolved, has told nobody of a return. */
+  private boolean tellsOfReturn(NightRates night, Bug bug) {
+    return (night.reportsAsNews(bug) || night.isRetried(bug))
+        && !(resolutions.get(idOf(bug)) instanceof Resolution it && !it.precedes(night.night()));
   }
 
   private static BugRecord after(BugRecord before, long number, NightRates night) {
     Bug bug = before.bug();
     BugRecord it = before;
-    // A gate that took a bug for open, just before it was resolved, has told nobody of a return.
-    boolean opens =
-        it.state() != State.OPEN
-            && (it.state() == State.RESOLVED ? night.reportsAsNews(bug) : night.reports(bug));
+    boolean opens = it.state() != State.OPEN && it.state() != State.RESOLVED && night.reports(bug);
     if (opens) {
       it = it.opened(number);
     }
@@ -81,15 +156,44 @@ public final class LineBugs {
         .forEach(bug -> records.put(bug, records.get(bug).closed(State.ABSENT)));
   }
 
-  private void resolve(List<Resolution> all, long afterNight) {
+  private void resolve(List<Resolution> all) {
     Set<String> ids = new HashSet<>();
-    all.stream()
-        .filter(it -> it.afterNight() == afterNight)
-        .forEach(it -> ids.addAll(it.fingerprints()));
-    if (!ids.isEmpty()) {
-      records.replaceAll(
-          (bug, it) -> ids.contains(fingerprint(bug).id()) ? it.closed(State.RESOLVED) : it);
+    for (Resolution it : all) {
+      ids.addAll(it.fingerprints());
+      it.fingerprints().forEach(id -> resolutions.merge(id, it, LATER));
     }
+    if (!ids.isEmpty()) {
+      resolved.addAll(ids);
+      toldSince.keySet().removeIf(bug -> ids.contains(idOf(bug)));
+      open().filter(bug -> ids.contains(idOf(bug))).forEach(justResolved::add);
+      records.replaceAll((bug, it) -> ids.contains(idOf(bug)) ? it.closed(State.RESOLVED) : it);
+    }
+  }
+
+  private boolean isResolved(Bug bug) {
+    return !resolved.isEmpty() && resolved.contains(idOf(bug));
+  }
+
+  /**
+   * Whether a resolution forbids to excuse one of a batch's failures. One from after the batch's
+   * own night leaves alone what that has excused, for as long as the batch has the same runs. A
+   * batch that has failed on a return can be told to pass only by a mute of that issue.
+   */
+  public boolean forbids(Bug bug, NightRates tonight) {
+    if (!resolvedLater.isEmpty() && resolvedLater.contains(idOf(bug))) {
+      return state(bug) == State.RESOLVED || own == null || !own.hasExcused(bug, tonight);
+    }
+    return state(bug) == State.RESOLVED
+        && known.mutedAt(fingerprint(bug)) <= toldSince.getOrDefault(bug, Long.MAX_VALUE);
+  }
+
+  /** Whether it was open until it was resolved, and this night is the first to bear that out. */
+  public boolean isConfirmedAsFixed(Bug bug, NightRates next) {
+    return justResolved.contains(bug) && next.wouldShow(bug) && !next.bugs().contains(bug);
+  }
+
+  private static String idOf(Bug bug) {
+    return fingerprint(bug).id();
   }
 
   public static Fingerprint fingerprint(Bug bug) {
@@ -113,7 +217,11 @@ public final class LineBugs {
   }
 
   public BugRecord record(Bug bug) {
-    return records.containsKey(bug) ? records.get(bug) : BugRecord.unreported(bug);
+    if (records.get(bug) instanceof BugRecord it) {
+      return it;
+    }
+    BugRecord first = BugRecord.unreported(bug);
+    return isResolved(bug) ? first.closed(State.RESOLVED) : first;
   }
 
   public State state(Bug bug) {
@@ -125,6 +233,17 @@ public final class LineBugs {
     AllowedRates rates = allowance(List.of(bug));
     return nights.tailMap(record(bug).since(), true).size() <= BugRecord.WEEK
         && (rates.other().runs() == 0 || rates.other().equals(rates.one()));
+  }
+
+  /** Whether it is resolved, or an absence has closed it and no night has had it since. */
+  public boolean hasEnded(Bug bug) {
+    return state(bug) == State.RESOLVED
+        || state(bug) == State.ABSENT
+            && nights.descendingMap().values().stream()
+                .filter(it -> it.bugs().contains(bug) || it.closes(bug))
+                .findFirst()
+                .filter(it -> it.bugs().contains(bug))
+                .isEmpty();
   }
 
   public Stream<Bug> open() {

@@ -1,7 +1,6 @@
 package io.cutcheck.cluster.gate.history;
 
 import io.cutcheck.cluster.catalog.gate.Bug;
-import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.Rate;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ public final class LineMutes {
   private static final Comparator<AllowedRates> LOWEST_FIRST =
       Comparator.comparing(AllowedRates::lower, Rate.LOWEST_FIRST);
 
-  private final LineBugs bugs;
   private final Map<Bug, AllowedRates> allowances = new HashMap<>();
 
   /** By a question's name and wording. */
@@ -33,7 +31,6 @@ public final class LineMutes {
   private final Set<Bug> unmeasured = new HashSet<>();
 
   public LineMutes(KnownIssues known, RecordedLine line, LineBugs bugs) {
-    this.bugs = bugs;
     for (IssueRow issue : known.muted()) {
       var lookup = new MuteLookup(line, bugs, issue);
       var its = new ArrayList<Bug>();
@@ -83,10 +80,8 @@ public final class LineMutes {
     return allowances.containsKey(bug);
   }
 
-  /** The return of a resolved bug is not one of the causes that anybody has meant. */
   public boolean coversAnyCause(Bug bug) {
-    return ofAnyCause(bug).isPresent()
-        && (bugs.state(bug) != BugRecord.State.RESOLVED || named.contains(bug));
+    return ofAnyCause(bug).isPresent();
   }
 
   public boolean covers(Bug bug) {

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.gate.history;
 
-import io.cutcheck.cluster.catalog.cluster.ClusterState;
 import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
@@ -76,7 +75,9 @@ public record MuteLookup(RecordedLine line, LineBugs bugs, IssueRow issue) {
     return mute().anyCause()
         ? Rate.ofAny(
             bugs.records().stream()
-                .filter(other -> other.bug().hasQuestionOf(bug))
+                .filter(
+                    other ->
+                        other.bug().hasQuestionOf(bug) && other.state() != BugRecord.State.RESOLVED)
                 .map(BugRecord::first)
                 .toList())
         : bugs.record(bug).first();
@@ -99,7 +100,7 @@ public record MuteLookup(RecordedLine line, LineBugs bugs, IssueRow issue) {
         MuteRates.measure(
             line.name(),
             failures,
-            mute().anyCause() ? MuteRates.asOneCause(failures, before) : before);
+            mute().anyCause() ? MuteRates.asOneCause(failures, before, _ -> true) : before);
     return had.isEmpty()
         ? Optional.empty()
         : Optional.of(new MuteOnLine(issue.id(), issue.mute().at(), true, had));
@@ -115,7 +116,7 @@ public record MuteLookup(RecordedLine line, LineBugs bugs, IssueRow issue) {
   }
 
   private boolean precedes(Night night) {
-    return ClusterState.positionOf(night.batchId()) <= issue.mute().at();
+    return night.begunAt() <= issue.mute().at();
   }
 
   private IssueRow.Mute mute() {

@@ -80,19 +80,20 @@ public final class MuteRates {
 
   /**
    * The nights as they would be if these failures' questions had always failed with the first one's
-   * key.
+   * key, and only in the ways that count.
    */
-  public static List<Night> asOneCause(List<MutedFailure> issue, List<Night> nights) {
+  public static List<Night> asOneCause(
+      List<MutedFailure> issue, List<Night> nights, Predicate<Bug> counts) {
     var keys = new HashMap<String, String>();
     issue.forEach(it -> keys.putIfAbsent(it.question(), it.key()));
-    return nights.stream().map(night -> withKeys(night, keys)).toList();
+    return nights.stream().map(night -> withKeys(night, keys, counts)).toList();
   }
 
-  private static Night withKeys(Night night, Map<String, String> keys) {
+  private static Night withKeys(Night night, Map<String, String> keys, Predicate<Bug> counts) {
     var rates = new NightRates(night);
     var sums = new LinkedHashMap<Bug, Integer>();
     for (Bug bug : rates.bugs()) {
-      if (keys.get(bug.question()) instanceof String key) {
+      if (keys.get(bug.question()) instanceof String key && counts.test(bug)) {
         sums.merge(
             new Bug(bug.question(), bug.wording(), key), rates.rate(bug).failed(), Integer::sum);
       }

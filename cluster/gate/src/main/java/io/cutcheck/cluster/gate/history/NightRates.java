@@ -33,6 +33,25 @@ public final class NightRates {
     reported.values().removeIf(doubtful);
   }
 
+  Night night() {
+    return night;
+  }
+
+  /** Whether it has recorded that its absence closes the bug. */
+  boolean closes(Bug bug) {
+    return !isOlder() && night.closes().contains(bug);
+  }
+
+  /** Whether it is the record of that very batch, and has not failed on the bug. */
+  boolean hasExcused(Bug bug, NightRates batch) {
+    return night.runs() == batch.runs()
+        && (night.logs() == null
+            || batch.night.logs() == null
+            || night.logs().equals(batch.night.logs()))
+        && rate(bug).failed() == batch.rate(bug).failed()
+        && !reportsAsNews(bug);
+  }
+
   public int runs() {
     return night.runs();
   }

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.gate.NightTable;
 import io.cutcheck.cluster.catalog.gate.Resolution;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
  * @param nights the latest ones, the oldest first
  * @param firstNumber that of the oldest of them
  * @param checkpoint it leaves no gap before them
+ * @param resolutions also those from before these nights, and from after the batch's own
+ * @param own what the batch's own gates have recorded, or null
  */
 public record RecordedLine(
     String name,
@@ -31,7 +34,8 @@ public record RecordedLine(
     long firstNumber,
     LineCheckpoint checkpoint,
     List<Resolution> resolutions,
-    List<MuteOnLine> mutes) {
+    List<MuteOnLine> mutes,
+    Night own) {
   private static final int MOST_ENTRIES = 40_000;
 
   /** A row has a limit. To forget an open bug can only make its failures new. */
@@ -39,7 +43,7 @@ public record RecordedLine(
 
   /** Nights that belong to no stored line. */
   public static RecordedLine of(List<Night> nights) {
-    return new RecordedLine(null, nights, 1, LineCheckpoint.NONE, List.of(), List.of());
+    return new RecordedLine(null, nights, 1, LineCheckpoint.NONE, List.of(), List.of(), null);
   }
 
   /** The batch's id is zero for all the nights that there are. */
@@ -58,11 +62,30 @@ public record RecordedLine(
     long from = Math.max(first - 1, checkpoint.night());
     return new RecordedLine(
         line,
-        nights.reversed(),
+        withoutRepeats(nights.reversed()),
         first,
         checkpoint,
-        Resolution.between(rows, suite, line, from, own),
-        MuteOnLine.of(rows, suite, line));
+        Resolution.of(rows, suite, line, from),
+        MuteOnLine.of(rows, suite, line),
+        NightTable.own(rows, suite, line, batchId).orElse(null));
+  }
+
+  /** A batch that is deleted, and sent again with the same logs, tells nothing a second time. */
+  private static List<Night> withoutRepeats(List<Night> oldestFirst) {
+    var all = new ArrayList<Night>();
+    var decided = new HashMap<String, Set<List<String>>>();
+    for (Night night : oldestFirst) {
+      if (!all.isEmpty() && !all.getLast().batch().equals(night.batch())) {
+        decided.clear();
+      }
+      Set<List<String>> known =
+          night.logs() == null
+              ? new HashSet<>()
+              : decided.computeIfAbsent(night.logs(), _ -> new HashSet<>());
+      all.add(known.isEmpty() ? night : night.without(known));
+      night.questions().stream().filter(Night.Asked::closed).forEach(it -> known.add(it.id()));
+    }
+    return all;
   }
 
   /** What is to be stored with the next night. */
@@ -102,7 +125,8 @@ public record RecordedLine(
         firstNumber,
         checkpoint.night() < number ? checkpoint : LineCheckpoint.NONE,
         resolutions,
-        mutes);
+        mutes,
+        null);
   }
 
   private static long entries(Night night) {

@@ -174,7 +174,12 @@ public final class IssueLister {
     RecordedLine line = RecordedLine.of(nights);
     var bugs = new LineBugs(line, known);
     return new NightComparison(
-        batches.getLast().failures, line, bugs, new LineMutes(known, line, bugs), known);
+        batches.getLast().failures,
+        line,
+        bugs,
+        new LineMutes(known, line, bugs),
+        _ -> false,
+        known);
   }
 
   /** Without a line or base the gate finds everything new, so then the batches tell the states. */
@@ -236,6 +241,6 @@ public final class IssueLister {
       }
     }
     long id = byVersion.getFirst().batchId();
-    return new Failed(byVersion, new BatchFailures(id, all.runs(), true, asked, all));
+    return new Failed(byVersion, new BatchFailures(id, all.runs(), true, asked, all, null));
   }
 }

@@ -2,7 +2,6 @@ package io.cutcheck.cluster.gate.issues;
 
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
-import io.cutcheck.cluster.catalog.gate.BugRecord;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.cluster.catalog.gate.IssueRow.MutedFailure;
 import io.cutcheck.cluster.catalog.gate.Night;
@@ -45,7 +44,8 @@ record MuteMeasurement(Catalog catalog, String suite, IssueLister.Listing listin
     List<MutedFailure> named = MuteRates.unrated(this::has, all);
     // A mute of any cause keeps the key that it has chosen for a question.
     List<MutedFailure> keys = Stream.concat(old.stream(), named.stream()).toList();
-    UnaryOperator<List<Night>> counted = anyCause ? it -> MuteRates.asOneCause(keys, it) : it -> it;
+    UnaryOperator<List<Night>> counted =
+        anyCause ? it -> MuteRates.asOneCause(keys, it, _ -> true) : it -> it;
     List<MutedFailure> failures =
         anyCause ? MuteRates.unrated(_ -> true, counted.apply(all)) : named;
     List<Night> batches = counted.apply(batches(_ -> true));
@@ -58,22 +58,22 @@ record MuteMeasurement(Catalog catalog, String suite, IssueLister.Listing listin
         new ArrayList<>(renewed(general, old.stream().filter(it -> it.line() == null).toList()));
     for (RecordedLine line : lines) {
       var bugs = new LineBugs(line, listing.known());
-      List<MutedFailure> own =
-          MuteRates.measure(line.name(), failures, counted.apply(line.nights()));
+      List<MutedFailure> had = MuteRates.measure(line.name(), named, line.nights());
+      List<MutedFailure> own = had.stream().filter(it -> !bugs.hasEnded(it.bug())).toList();
+      if (own.isEmpty() && !had.isEmpty()) {
+        rated.add(MutedFailure.noneOn(line.name()));
+        continue;
+      }
+      if (anyCause) {
+        List<Night> nights = MuteRates.asOneCause(keys, line.nights(), bug -> !bugs.hasEnded(bug));
+        own = MuteRates.measure(line.name(), failures, nights);
+      }
       rated.addAll(
           renewed(
-              withRewordings(
-                  anyCause ? own : unresolved(own, bugs), failures, line.nights(), batches),
+              withRewordings(own, failures, line.nights(), batches),
               earlier.map(it -> new MuteLookup(line, bugs, it).own()).orElse(List.of())));
     }
     return rated;
-  }
-
-  /** Whoever mutes the part of a resolved issue that has returned does not mean the rest. */
-  private static List<MutedFailure> unresolved(List<MutedFailure> failures, LineBugs bugs) {
-    List<MutedFailure> rest =
-        failures.stream().filter(it -> bugs.state(it.bug()) != BugRecord.State.RESOLVED).toList();
-    return rest.isEmpty() ? failures : rest;
   }
 
   /**

@@ -1,0 +1,25 @@
+# A harmless event made a known bug new
+
+## Who found it
+
+An independent test of what 4.0 had admitted.
+
+## How it showed
+
+One run rebooted on the way to a known failure, and the night failed on a new key.
+
+## Cause
+
+Any labelled event without a message, between two deciding events, went into the key.
+
+## Fix
+
+It does so only if it changes something that the question reads. On a third process, which the question does not read, it may instead change what that process changed in leading the others on. Without that exception, a restart that forgets a vote would pass as any other cause of two leaders.
+
+## Test
+
+`CauseKeysTest.anEventOnTheWayCountsOnlyIfItChangesWhatTheQuestionReads`, and the test after it.
+
+## Cost
+
+A bug whose only key ended in such an event is new once. Two bugs that differ only by a crash which changes nothing of the kind share a key, unless the question has a `cause`.
