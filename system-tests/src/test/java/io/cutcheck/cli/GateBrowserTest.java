@@ -317,7 +317,9 @@ class GateBrowserTest {
     team("third").night("tue", "x", "--html", file);
 
     browser.open(file.toUri());
-    browser.click("a[href='#/batches/third-mon']");
+    browser.awaitText("main", "third-mon");
+    assertThat(browser.texts("a[href='#/batches/third-mon'], a[href^='#/suites/']")).isEmpty();
+    browser.open(URI.create(file.toUri() + "#/batches/third-mon"));
     browser.awaitText("main", "not in this saved page");
   }
 

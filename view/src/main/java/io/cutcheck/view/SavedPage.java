@@ -208,6 +208,14 @@ public final class SavedPage {
       ObjectNode whole = answers.putObject("whole");
       Stream.of("runs", "failed", "doubtful", "running")
           .forEach(field -> whole.set(field, judged.get(field)));
+      whole.put(
+          "rejected",
+          judged
+              .path("notices")
+              .valueStream()
+              .filter(it -> "rejected".equals(it.path("kind").asText()))
+              .mapToInt(it -> it.path("count").asInt())
+              .sum());
     }
     List<Kept> saved = new ArrayList<>();
     for (Kept kept : Stream.concat(novel.stream(), others.stream()).toList()) {

@@ -78,6 +78,29 @@ public record Issue(
         allowance);
   }
 
+  public Issue inState(String other) {
+    return new Issue(
+        id,
+        other,
+        escalating,
+        alarming,
+        muted,
+        note,
+        mutedBy,
+        owners,
+        runs,
+        firstSeen,
+        lastSeen,
+        symptoms,
+        nights,
+        merged,
+        openOn,
+        resolved,
+        anyCause,
+        muteLacksRate,
+        allowance);
+  }
+
   /** As a list of issues has it, which is of no one line. */
   public Issue onLines(List<String> open, boolean isResolved) {
     return new Issue(

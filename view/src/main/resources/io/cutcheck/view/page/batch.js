@@ -4,7 +4,7 @@ import { queryBox } from 'page/query-box.js';
 import { workButton } from 'page/cancel.js';
 import { button, copyButton, errorNote, go, html, inBatch, link, number, path, plural, refill, refresh, tile } from 'page/dom.js';
 import { groupRow } from 'page/groups.js';
-import { HIDDEN, issuesOfBatch } from 'page/issues.js';
+import { HIDDEN, issuesOfBatch, mutedSince } from 'page/issues.js';
 import { runChips, runFinder } from 'page/home.js';
 import { progressWatcher } from 'page/progress.js';
 import { coverage, peakSpread } from 'page/spread.js';
@@ -45,7 +45,7 @@ function queryCard(row, digest, expand) {
     row.peak && peakSpread(row.peak, target), row.expect === 'sometimes' && coverage(row),
     row.partly_confirmed > 0 && html('p.note.warned',
       `The independent checker confirmed ${number(row.partly_confirmed)} of these only in part.`),
-    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(isExploratory(digest) ? { ...g, issue: null } : g, target, expand, digest.suite))));
+    row.groups.length > 0 && html('ul.groups', row.groups.map((g) => groupRow(isExploratory(digest) ? { ...g, issue: null } : g, target, expand, digest))));
 }
 
 const tagChips = ({ tags, runs }) => tags.length > 0 && html('p.chips.tags', tags.map(({ tag, runs: tagged }) =>
@@ -56,7 +56,7 @@ function counts(digest) {
   return [
     tagChips(digest), gateNote(digest), partNote(), shortNote(digest.short),
     html('div.tiles', tile(runs, 'runs'), tile(failed, 'failed', 'failed'),
-      tile(digest.doubtful, 'rejected, undecided or warned', 'warned'),
+      tile(digest.doubtful, `${savedPart ? 'of these ' : ''}rejected, undecided or warned`, 'warned'),
       tile(passed, 'passed', 'passed'), tile(running, 'still running', 'running')),
   ];
 }
@@ -111,6 +111,7 @@ async function suitePanel(batch, suite, signal) {
   const work = workButton(url, update);
   let names = FEW_NAMES;
   let last;
+  const muted = html('div');
 
   async function update() {
     const digest = await load(`${url}/digest?limit=${names}`, { key: 'digest', signal });
@@ -122,6 +123,7 @@ async function suitePanel(batch, suite, signal) {
     if (last !== (last = JSON.stringify(digest))) {
       refresh(head, counts(digest));
       refresh(body, overview(digest, expand));
+      if (!digest.running) mutedSince(digest, signal).then((note) => refill(muted, note), () => refill(muted));
     }
     refill(progress, progressOf(digest));
     work.offer(digest.running ? 'Cancel' : digest.queries.some((row) => row.counts.cancelled || row.counts.failed) && 'Resume');
@@ -130,7 +132,7 @@ async function suitePanel(batch, suite, signal) {
   }
 
   await poll(signal, update);
-  return [head, progress, work.element, body];
+  return [head, muted, progress, work.element, body];
 }
 
 export async function batchScreen({ show, signal }, batch, wanted) {

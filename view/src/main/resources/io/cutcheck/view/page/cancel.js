@@ -1,5 +1,5 @@
 // The button that stops a check or an ad-hoc query, or resumes a check.
-import { request, saved } from 'page/api.js';
+import { load, request, saved } from 'page/api.js';
 import { button, errorNote, html, refill } from 'page/dom.js';
 
 const CALLS = { Cancel: 'DELETE', Resume: 'PUT' };
@@ -10,6 +10,8 @@ const CALLS = { Cancel: 'DELETE', Resume: 'PUT' };
  */
 export function workButton(url, done) {
   const refusal = html('span');
+  const element = !saved && html('div.row.work');
+  let mayWrite;
   const control = button('', async () => {
     refill(refusal);
     try {
@@ -20,8 +22,13 @@ export function workButton(url, done) {
     }
   }, { hidden: '' });
   return {
-    element: !saved && html('div.row.work', control, refusal),
+    element,
     offer(label) {
+      // A token that only reads is offered nothing.
+      if (label && element) {
+        mayWrite ??= load('/v1/cluster/position').then(({ may_write: may }) => may !== false, () => true)
+          .then((may) => refill(element, may ? [control, refusal] : html('span.quiet', 'This token can neither cancel nor resume.')));
+      }
       control.hidden = !label;
       if (label && control.textContent !== label) control.textContent = label;
     },

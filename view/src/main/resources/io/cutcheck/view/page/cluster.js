@@ -47,7 +47,7 @@ function stageRows(nodes) {
 export async function clusterScreen({ show, signal }) {
   const body = html('div');
   await poll(signal, async () => {
-    const { nodes, departed, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
+    const { nodes, departed, workers, runs, jobs, alarms, replicas } = await load('/v1/cluster', { signal });
     const ready = nodes.filter((node) => node.ready).length;
     const searches = nodes.flatMap((node) => (node.searches ?? []).map((one) => searchRow(node, one)));
     const stages = stageRows(nodes);
@@ -55,9 +55,12 @@ export async function clusterScreen({ show, signal }) {
       alarms.map((alarm) => html('p.note.failed', `Alarm: ${alarm}`)),
       html('div.tiles', tile(ready, 'nodes ready', 'passed'),
         tile(nodes.length - ready + departed.length, 'gone or not ready', 'failed'),
+        tile(workers, 'workers', 'passed'),
         tile(runs, 'stored runs'),
-        tile(replicas.under_replicated, `runs short of copies (${replicas.wanted} wanted)`, 'warned'),
+        tile(Math.min(runs, replicas.under_replicated), `runs short of copies (${replicas.wanted} wanted)`, 'warned'),
         tile(jobs, 'checks queued or running', 'running')),
+      // The catalog's own copies count as one run more.
+      replicas.under_replicated > runs && html('p.note.warned', 'The catalog is short of a copy.'),
       departed.length > 0 && html('p.note.warned', `Gone: ${departed.join(', ')}`),
       replicas.examples.length > 0 && html('p.note.warned', 'Short of copies: ',
         runChips(replicas.examples, (run) => link('runs', run))),
@@ -66,7 +69,7 @@ export async function clusterScreen({ show, signal }) {
       html('h2', 'Long searches'),
       searches.length ? table(['Run', 'Suite', 'Owner'], searches) : html('p.quiet', 'None now.'),
       html('h2', 'Nodes'),
-      table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Copies', 'Stored', 'Free', 'Disk'],
+      table(['Node', 'State', 'Role', 'Zone', 'Cores', 'Running', 'Queued', 'Runs or packs', 'Stored', 'Free', 'Disk'],
         nodes.toSorted((a, b) => a.ready - b.ready).map(nodeRow)));
     // Each look asks every node.
     return Math.max(2, nodes.length / 50);

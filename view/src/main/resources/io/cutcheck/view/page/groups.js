@@ -15,7 +15,7 @@ function traits({ count, tags = [], lead_up: leadUp = [] }) {
 }
 
 /** `target` gives a run's link, and `expand`, if there is one, asks for more names. */
-export function groupRow(group, target, expand, suite) {
+export function groupRow(group, target, expand, { suite, batch } = {}) {
   const hidden = group.count - group.runs.length;
   const more = `${number(hidden)} more`;
   const linked = group.kind !== 'rejected' && target;
@@ -24,7 +24,7 @@ export function groupRow(group, target, expand, suite) {
     badge(group.kind, `${number(group.count)} ${group.kind}`),
     html('span.cause',
       html('span', html('span.key', group.key || html('i.quiet', 'being grouped…')),
-        group.issue && html('span.quiet.of-issue', ' issue ', issueLink(suite, group.issue))),
+        group.issue && html('span.quiet.of-issue', ' issue ', issueLink(suite, group.issue, batch))),
       traits(group)),
     html('span.chips',
       smallest && html('a.chip.smallest', { href: target(smallest) },

@@ -7,6 +7,7 @@ import { badge, bar } from 'page/status.js';
 
 /** Counting a batch reads a record for each of its runs, so only the latest of each kind are counted, and older ones are only listed. */
 const MOST_COUNTED = 14;
+const MOST_REJECTED = 10_000;
 const MOST_LINES = 6;
 const MOST_LISTED = 200;
 const LONGEST_KEPT_MILLIS = 30_000;
@@ -21,7 +22,9 @@ async function nameIn(batch, run) {
     const about = await load(path('v1', 'runs', name)).catch((error) => (error.status < 500 ? null : Promise.reject(error)));
     if (about?.batches.includes(batch)) return name;
   }
-  throw new Error(`The batch ${batch} has no stored run ${run}.`);
+  const { rejected } = await load(`${path('v1', 'batches', batch)}?limit=${MOST_REJECTED}`);
+  const found = rejected.find((one) => [run, `${run}@${batch}`].includes(one.run));
+  throw new Error(found ? `The run ${run} was rejected: ${found.problem.message}` : `The batch ${batch} has no stored run ${run}.`);
 }
 
 /** Among a batch's runs, or else among all. */

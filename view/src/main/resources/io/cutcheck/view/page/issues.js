@@ -10,19 +10,22 @@ const MOST_RUNS = 50;
 const MOST_DORMANT = 20;
 
 const bareName = (suite) => suite.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
-const issuesLink = (suite, ...rest) => link('suites', bareName(suite), 'issues', ...rest);
-export const issueLink = (suite, id) => html('a', { href: issuesLink(suite, id) }, html('code', id));
+/** A saved page has no screen to lead to. */
+const issuesLink = (suite, ...rest) => !saved && link('suites', bareName(suite), 'issues', ...rest);
+/** From a batch, an issue is shown as that batch has it. */
+const issueHref = (suite, id, batch) => !saved && issuesLink(suite, id) + (batch ? `?${new URLSearchParams({ batch, suite })}` : '');
+export const issueLink = (suite, id, batch) => html('a', { href: issueHref(suite, id, batch) }, html('code', id));
 
-const kindOf = ({ alarming, muted, state }) =>
-  (alarming ? 'failed' : muted ? 'muted' : state === 'gone' ? 'passed' : 'warned');
+const kindOf = ({ alarming, muted, state, open_on: lines }, batch) =>
+  (alarming ? 'failed' : muted ? 'muted' : state === 'gone' && (batch || !lines?.length) ? 'passed' : 'warned');
 const questionsOf = ({ symptoms }) => [...new Set(symptoms.map(({ question }) => question))];
 /** What the node calls a batch or a run that the token may not read. */
 export const HIDDEN = '(hidden)';
-const batchLink = (batch) => html('a', { href: batch !== HIDDEN && link('batches', batch) }, batch);
+const batchLink = (batch) => html('a', { href: batch !== HIDDEN && (!saved || batch === saved.digest.batch) && link('batches', batch) }, batch);
 const exampleLink = ({ run, suite, question, runs }, { nights }) => html('a.chip.example',
-  { href: run !== HIDDEN && !(saved && runs === 0) && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
+  { href: run !== HIDDEN && (!saved || (runs > 0 && Object.hasOwn(saved, `report/${run}`))) && inBatch(!saved && runs > 0 && nights.at(-1).batch, link('runs', run, 'checks', suite, question)) }, run);
 
-const stateBadge = (issue) => badge(kindOf(issue),
+const stateBadge = (issue, batch) => badge(kindOf(issue, batch),
   [issue.state, issue.escalating && 'escalating', issue.muted && (issue.alarming ? 'beyond its mute' : 'muted'),
     issue.alarming && !issue.muted && !issue.escalating && issue.state === 'ongoing' && 'not excused'].filter(Boolean).join(', '));
 
@@ -46,12 +49,13 @@ const allowanceNote = ({ allowance: held, alarming }) => held && !alarming && ht
   held.least_noticed_rate == null ? `This batch is too small to ${held.key == null ? 'be sure to ' : ''}notice a rise.`
     : `The least rate that this batch is ${held.key == null ? 'sure' : 'large enough'} to notice: ${percent(held.least_noticed_rate)}.`);
 
-function issueCard(issue, suite) {
+/** `batch` is the one whose digest has the issue, if any. */
+function issueCard(issue, suite, batch) {
   const [lead] = issue.symptoms;
   const variants = issue.symptoms.filter(({ variant }) => variant);
-  return html(`section.card.tally.issue.${kindOf(issue)}`,
+  return html(`section.card.tally.issue.${kindOf(issue, batch)}`,
     html('div',
-      html('div.top', stateBadge(issue), html('h3', html('a', { href: issuesLink(suite, issue.id) }, questionsOf(issue).join(', '))),
+      html('div.top', stateBadge(issue, batch), html('h3', html('a', { href: issueHref(suite, issue.id, batch) }, questionsOf(issue).join(', '))),
         exampleLink(lead, issue)),
       html('p.key', lead.key),
       html('p.quiet', html('code', issue.id), ` · ${issue.runs ? `in ${plural(issue.runs, 'run')}` : 'in no run'} · first seen in `,
@@ -72,16 +76,28 @@ const tally = (issues) => STATES.map((state) => `${issues.filter((issue) => issu
 export const issuesOfBatch = (digest) => [issuesInBatch(digest), dormantNote(digest)];
 
 const dormantNote = ({ dormant, suite }) => dormant?.length > 0 && html('p.quiet.dormant',
-  'Open until resolved, though in no run, with the least rate that this batch could notice: ',
+  'Not seen here, but open until resolved, with the least rate that this batch could notice: ',
   dormant.slice(0, MOST_DORMANT).map(({ id, allowance: { least_noticed_rate: rate } }, at) =>
     [at > 0 && ', ', issueLink(suite, id), ` (${rate == null ? 'none' : percent(rate)})`]),
   dormant.length > MOST_DORMANT ? `, and ${number(dormant.length - MOST_DORMANT)} more.` : '.');
 
-const issuesInBatch = ({ issues, since, suite, ungrouped }) => issues.length > 0 && [
+const issuesInBatch = ({ batch, issues, since, suite, ungrouped }) => issues.length > 0 && [
   html('div.heading', html('h2.issues', `Issues: ${tally(issues)}`),
     html('span.quiet', since && ['after ', batchLink(since)], ungrouped > 0 && ' (still being grouped)'),
-    html('a.aside', { href: issuesLink(suite) }, 'All nights’ issues')),
-  issues.map((issue) => issueCard(issue, suite))];
+    !saved && html('a.aside', { href: issuesLink(suite) }, 'All nights’ issues')),
+  issues.map((issue) => issueCard(issue, suite, batch))];
+
+const gateAgain = (batch) => ['A mute counts for this batch once it is gated again: ', html('code', `cutcheck digest ${batch} --fail-on-new`)];
+
+/** A recorded answer knows nothing of later mutes. */
+export async function mutedSince({ batch, gate, issues, suite }, signal) {
+  const failing = issues.filter(({ alarming, muted }) => alarming && !muted).map(({ id }) => id);
+  if (saved || gate?.source !== 'recorded' || !failing.length) return null;
+  const listed = (await load(path('v1', 'suites', bareName(suite), 'issues'), { signal })).issues;
+  const muted = listed.filter(({ id, muted: isMuted }) => isMuted && failing.includes(id));
+  return muted.length > 0 && html('p.note.warned.muted-since', 'Muted since this gate: ',
+    muted.map(({ id, note }, at) => [at > 0 && ', ', issueLink(suite, id, batch), note && ` (${note})`]), '. ', gateAgain(batch));
+}
 
 export async function issuesScreen({ show, signal }, suite) {
   const body = html('div');
@@ -129,7 +145,8 @@ function originTables({ last_good: good, first_bad: bad, latest, runs }) {
       Object.entries(tags).map((tag) => tag.join('=')).join(' '), reproduce ? html('code', { style: { whiteSpace: 'pre-wrap' } }, reproduce) : ''])));
 }
 
-export async function issueScreen({ show, signal }, suite, id) {
+export async function issueScreen({ show, signal, options }, suite, id) {
+  const batch = options.get('batch');
   const [body, refusal] = [html('div'), html('div')];
 
   let shownAt;
@@ -138,13 +155,18 @@ export async function issueScreen({ show, signal }, suite, id) {
     const position = !saved && await positionNow(signal);
     const issue = await load(path('v1', 'suites', suite, 'issues', id), { signal });
     const origin = await load(`${path('v1', 'suites', suite, 'issues', id, 'origin')}?limit=${MOST_RUNS}`, { signal }).then(originTables, errorNote);
+    const digest = batch && await load(`${path('v1', 'batches', batch, 'checks', options.get('suite') ?? suite, 'digest')}?limit=1`, { signal })
+      .catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+    const there = digest?.issues.find((one) => [id, issue.id].includes(one.id));
+    const shown = there ? { ...there, note: issue.note, muted_by: issue.muted_by, open_on: issue.open_on, resolved: issue.resolved } : issue;
     shownAt = position;
-    refill(body, html('h1', `Issue ${issue.id}`), html('h2', AS_OF), issueCard(issue, suite),
+    refill(body, html('h1', `Issue ${issue.id}`), html('h2', there ? ['In ', batchLink(batch)] : AS_OF), issueCard(shown, there ? digest.suite : suite, there && batch),
+      there?.alarming && !there.muted && issue.muted && html('p.note.warned.muted-since', 'It is muted now. ', gateAgain(batch)),
       triageForm(issue, change), refill(refusal),
       issue.merged.map((part) => html('p.merged', html('code', part.id), ' is merged into this', part.note && `: ${part.note}`, ' ',
         button('Undo', () => change('DELETE', part.id, 'merge'), { class: 'plain' }))),
-      table(['Question', 'How it fails', 'Runs', 'First seen', 'Latest example'], issue.symptoms.map((one) =>
-        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one, issue)])),
+      table(['Question', 'How it fails', 'Runs', 'First seen', 'Latest example'], shown.symptoms.map((one) =>
+        [one.question, one.key, number(one.runs), batchLink(one.first_seen), exampleLink(one, shown)])),
       origin);
   }
 

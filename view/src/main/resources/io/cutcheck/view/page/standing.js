@@ -56,8 +56,9 @@ export const savedPart = saved?.whole?.runs > saved?.digest.runs && saved.whole;
 
 export function partNote() {
   if (!savedPart) return null;
-  const { runs, failed, doubtful, running } = savedPart;
-  return html(`p.note.part.${failed && !saved.digest.gate ? 'failed' : 'warned'}`,
+  const { runs, failed, doubtful, running, rejected } = savedPart;
+  return html(`p.note.part.${rejected || (failed && !saved.digest.gate) ? 'failed' : 'warned'}`,
+    rejected > 0 && `The batch does not pass, since it has ${plural(rejected, 'rejected run')}. `,
     `This page has only the ${plural(saved.digest.runs, 'run')} that one command sent. The whole batch then had ${number(runs)}: `,
     `${number(failed)} failed, ${number(doubtful)} rejected, undecided or warned, and ${number(running)} still running.`);
 }

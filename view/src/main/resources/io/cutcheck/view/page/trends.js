@@ -91,7 +91,8 @@ export function drawTrends(element, counted, signal) {
   stopEarlier();
   const makers = [];
   const bareName = ({ suite }) => suite?.replace(/@(v\d+|draft-[0-9a-f]+)$/, '');
-  const series = [...new Set(counted.map(({ line }) => line))].flatMap((line) => {
+  // They are drawn in reverse, so what has no line comes last.
+  const series = [...new Set([undefined, ...counted.map(({ line }) => line)])].flatMap((line) => {
     const nights = counted.filter((batch) => batch.line === line);
     return [...new Set(nights.map(bareName))].filter(Boolean).map((name) =>
       [line ? `${name} on ${line}` : name, byBatch(nights.filter((batch) => !batch.suite || bareName(batch) === name))]);
@@ -111,10 +112,12 @@ export function drawTrends(element, counted, signal) {
       return Math.abs(last - expected) / Math.sqrt(expected + 1);
     };
     const isOpen = (name) => !['', 'not asked'].includes(pointOf(name, batches.at(-1)).doubt);
+    const hasPoint = (name) => batches.some((batch) => FAILURES.values[0](pointOf(name, batch)) != null);
     const failing = names.filter((name) => isOpen(name) || batches.some((batch) => failures(name, batch)))
       .sort((a, b) => change(b) - change(a));
     const range = `of ${suite}, from ${batches[0].batch} to ${batches.at(-1).batch}`;
-    return [section(`Runs that failed each query ${range}`, FAILURES, failing),
+    return [section(`Runs that failed each query ${range}`, FAILURES, failing.filter(hasPoint)),
+      !failing.every(hasPoint) && html('p.note.warned', `No batch has decided these queries ${range} in all its runs: ${failing.filter((name) => !hasPoint(name)).join(', ')}.`),
       names.length > failing.length && html('p.quiet',
         `No checked run failed these queries ${range}: ${names.filter((name) => !failing.includes(name)).join(', ')}.`),
       section(`Peaks of ${suite}: the worst run, and the median`, PEAKS, namesOf(({ peak }) => peak)),

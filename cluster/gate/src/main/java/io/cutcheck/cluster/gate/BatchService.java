@@ -196,6 +196,11 @@ public final class BatchService {
         });
   }
 
+  /** Whether the prefixes cover the names of all its runs. It costs the same at any size. */
+  public boolean hasOnlyRunsOf(String batch, Prefixes prefixes) throws Unavailable {
+    return reader.hasOnlyRunsOf(reader.find(batch, null).head().row(), prefixes);
+  }
+
   /** How many runs have failed. It costs the same at any size. */
   public int failed(String batch, String suite) throws Unavailable {
     BatchHead.Find.Found found = reader.find(batch, suite);

@@ -54,7 +54,13 @@ public record ClusterRoutes(
   private void position(HttpCall call) throws IOException {
     uploads.requireRoom(call);
     call.header("Cache-Control", "no-store")
-        .reply(200, Map.of("position", Long.toString(catalog.barrier())));
+        .reply(
+            200,
+            Map.of(
+                "position",
+                Long.toString(catalog.barrier()),
+                "may_write",
+                !call.caller().isReadOnly()));
   }
 
   private void ready(HttpCall call) throws IOException {

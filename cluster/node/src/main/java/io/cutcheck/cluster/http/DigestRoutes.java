@@ -3,17 +3,21 @@ package io.cutcheck.cluster.http;
 import static io.cutcheck.cluster.http.GateRoutes.answering;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.catalog.gate.RecordNight;
 import io.cutcheck.cluster.catalog.team.Outbox;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.Baseline;
 import io.cutcheck.cluster.gate.BatchService;
 import io.cutcheck.cluster.gate.DigestService;
 import io.cutcheck.cluster.gate.GateReport;
 import io.cutcheck.cluster.hooks.HookEvents;
+import io.cutcheck.cluster.peer.HttpJson;
 import io.cutcheck.cluster.reports.ForeignNames;
 import io.cutcheck.cluster.security.Role;
 import io.cutcheck.view.digest.BatchDigest;
@@ -33,7 +37,7 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
   void addTo(Routes routes) {
     routes.get(
         CHECK + "/digest",
-        answering(call -> GateRoutes.reply(call, digest(call).noticingMissingRuns())));
+        answering(call -> GateRoutes.reply(call, shown(call, digest(call)).noticingMissingRuns())));
     routes.get(CHECK + "/digest.md", answering(this::markdown));
     routes.get(CHECK + "/results", answering(this::results));
     routes.get(CHECK + "/gate", answering(this::report));
@@ -122,9 +126,16 @@ record DigestRoutes(BatchService batches, Catalog catalog, String site) {
     GateRoutes.reply(call, recorded);
   }
 
-  /** Names are hidden before a text is made of them. */
-  private static BatchDigest shown(HttpCall call, BatchDigest digest) {
-    return new ForeignNames(call.caller().prefixes()).hiddenIn(digest);
+  /** Names are hidden before a text is made of them. Tags are counted over all runs, so they go. */
+  private BatchDigest shown(HttpCall call, BatchDigest digest) throws Unavailable {
+    Prefixes own = call.caller().prefixes();
+    BatchDigest named = new ForeignNames(own).hiddenIn(digest);
+    if (own.equals(Prefixes.ANY) || batches.hasOnlyRunsOf(call.name("batch"), own)) {
+      return named;
+    }
+    JsonNode tree = HttpJson.MAPPER.valueToTree(named);
+    tree.findValues("tags").forEach(tags -> ((ArrayNode) tags).removeAll());
+    return HttpJson.MAPPER.convertValue(tree, BatchDigest.class);
   }
 
   private static int names(HttpCall call) {

@@ -4,6 +4,7 @@ import io.cutcheck.cluster.catalog.Catalog;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.Rejection;
 import io.cutcheck.cluster.common.Clock;
+import io.cutcheck.cluster.common.Prefixes;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.gate.GateProblem;
 import java.time.Duration;
@@ -22,6 +23,10 @@ import java.util.function.Consumer;
 public final class BatchReader {
   private static final int MOST_AT_ONCE = 2;
   private static final int SMALLEST_PAGE = 64;
+
+  /** Sorts after every character of a name. */
+  private static final char AFTER_ANY_NAME = 0x7f;
+
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
 
   /**
@@ -134,6 +139,23 @@ public final class BatchReader {
             first.batch().changed() == page.batch().changed());
       }
       after = runs.getLast().name();
+    }
+  }
+
+  /** It looks at the first member, and at the first after each prefix. */
+  public boolean hasOnlyRunsOf(BatchRow batch, Prefixes prefixes) throws Unavailable {
+    for (String after = null; ; ) {
+      var one =
+          new ReadMembers(
+              batch.name(), batch.id(), null, ReadMembers.Detail.STATUSES, after, 1, null);
+      List<ReadMembers.Run> next = catalog.readRecent(one).runs().unpacked();
+      if (next.isEmpty() || !prefixes.cover(next.getFirst().name())) {
+        return next.isEmpty();
+      }
+      String name = next.getFirst().name();
+      after =
+          prefixes.all().stream().filter(name::startsWith).findFirst().orElseThrow()
+              + AFTER_ANY_NAME;
     }
   }
 

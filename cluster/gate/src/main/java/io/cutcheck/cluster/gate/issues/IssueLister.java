@@ -125,6 +125,8 @@ public final class IssueLister {
     if (!nights.isEmpty() && nights.size() < batches.size()) {
       var issueOf = new HashMap<Fingerprint, String>();
       all.members().values().forEach(its -> its.forEach(it -> issueOf.put(it, all.issueOf(it))));
+      // Nor does any other batch say that what only pull requests have is fixed.
+      byId.replaceAll((_, it) -> "gone".equals(it.state()) ? it.inState("ongoing") : it);
       describe(suite, nights, compare(nights, known.with(issueOf)), readable)
           .forEach(it -> byId.put(it.id(), it));
     }
