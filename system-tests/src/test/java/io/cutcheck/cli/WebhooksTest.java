@@ -144,6 +144,28 @@ class WebhooksTest {
   }
 
   @Test
+  void aLinesHookHearsOfAnIssueThoughItsBatchWasFirstGatedWithoutTheLine() throws Exception {
+    Team team = team("lined");
+    add(team, "lined", "--prefix=lined", "--line=main", "--events=issue.reported");
+    assertThat(team.submit("1", "x", "--fail-on-new").exit()).isOne();
+    assertThat(team.night("1", "").exit()).isOne();
+    Eventually.holds(
+        "the issue", () -> summaries("lined").equals(List.of("issue.reported lined-1")));
+  }
+
+  @Test
+  void aBatchThatIsDeletedAtOnceHasEndedAllTheSame() throws Exception {
+    Team team = team("brief");
+    add(team, "brief", "--prefix=brief");
+    for (int day = 0; day < 5; day++) {
+      team.submit("d" + day, ".");
+      cluster.api(0).put("/v1/batches/brief-d" + day + "/checks/brief/gate", "").is(200);
+      assertThat(team.command("delete", "batch", "brief-d" + day).exit()).isZero();
+    }
+    Eventually.holds("each end", () -> taken("brief").size() == 5);
+  }
+
+  @Test
   void aBatchEndsOnlyWithItsDeclaredSize() throws Exception {
     Team team = team("sized");
     add(team, "ends", "--prefix=sized");

@@ -1,9 +1,7 @@
 package io.cutcheck.cluster.hooks;
 
 import io.cutcheck.cluster.catalog.Catalog;
-import io.cutcheck.cluster.catalog.team.Announce;
 import io.cutcheck.cluster.catalog.team.BatchEnds;
-import io.cutcheck.cluster.catalog.team.HookEvent;
 import io.cutcheck.cluster.catalog.team.HookRow;
 import io.cutcheck.cluster.catalog.team.Outbox;
 import io.cutcheck.cluster.common.BackgroundTasks;
@@ -67,8 +65,7 @@ public final class HookDispatcher {
   private void announceEnds() throws Unavailable {
     BatchEnds.Page page = catalog.readRecent(new BatchEnds(batchesSeen));
     for (BatchEnds.Ended ended : page.ended()) {
-      List<HookEvent> events = List.of(HookEvents.ended(ended, site));
-      catalog.execute(new Announce(ended.batch().name(), ended.batch().id(), events, false));
+      HookEvents.announceEnd(catalog, ended, site);
     }
     batchesSeen = page.next();
   }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.hooks;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutcheck.cluster.catalog.Catalog;
+import io.cutcheck.cluster.catalog.Refusal;
 import io.cutcheck.cluster.catalog.batch.BatchRow;
 import io.cutcheck.cluster.catalog.batch.Totals;
 import io.cutcheck.cluster.catalog.suite.SuiteVersion;
@@ -94,7 +95,37 @@ public final class HookEvents {
     return new HookEvent(type, suite + "/" + issue.id(), data);
   }
 
-  static HookEvent ended(BatchEnds.Ended ended, String site) {
+  /** Comes before a batch is deleted, which may be before the dispatcher has seen its end. */
+  public static void announceEnd(Catalog catalog, String batch, String site) throws Unavailable {
+    if (!catalog.readRecent(new Outbox.Queues()).isEmpty()
+        && idOf(catalog, batch) instanceof Long id) {
+      for (BatchEnds.Ended ended : catalog.readRecent(new BatchEnds(id - 1)).ended()) {
+        if (ended.batch().id() == id) {
+          announceEnd(catalog, ended, site);
+        }
+      }
+    }
+  }
+
+  /** Null if it is gone, or going. */
+  private static Long idOf(Catalog catalog, String batch) throws Unavailable {
+    try {
+      BatchHead head = catalog.read(new BatchHead.Find(batch, null)).head();
+      return head == null ? null : Long.valueOf(head.row().id());
+    } catch (Unavailable e) {
+      if (Refusal.is(Refusal.Kind.BUSY, e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  static void announceEnd(Catalog catalog, BatchEnds.Ended ended, String site) throws Unavailable {
+    BatchRow batch = ended.batch();
+    catalog.execute(new Announce(batch.name(), batch.id(), List.of(ended(ended, site)), false));
+  }
+
+  private static HookEvent ended(BatchEnds.Ended ended, String site) {
     BatchRow batch = ended.batch();
     int rejected = batch.counts().rejected();
     int runs = batch.counts().stored() + batch.counts().expired() + rejected;

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.order.StartOrder;
 import io.cutcheck.cluster.catalog.suite.SuiteChoice;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.Unavailable;
+import io.cutcheck.cluster.hooks.HookEvents;
 import io.cutcheck.cluster.peer.HttpJson;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,7 +21,7 @@ import java.util.Optional;
 /**
  * The calls that check, cancel or delete a whole batch. Each is one order, and waits for its end.
  */
-public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clock) {
+public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clock, String site) {
   private static final String CHECK = "/v1/batches/{batch}/checks/{suite}";
 
   /** The order goes on beyond it, and the call may be repeated. */
@@ -33,6 +34,7 @@ public record BatchOrderRoutes(Catalog catalog, ResourceLookup lookup, Clock clo
   }
 
   private void delete(HttpCall call) throws IOException, InterruptedException {
+    HookEvents.announceEnd(catalog, call.name("batch"), site);
     Optional<OrderRow.Tally> tally =
         carryOut(call, OrderRow.Kind.DELETE, null).map(OrderRow::tally);
     ObjectNode answer =

@@ -41,7 +41,8 @@ public record WorkRoutes(
         .addTo(routes);
     new CheckRoutes(catalog, lookup, services.reports(), space).addTo(routes);
     new BulkReportRoutes(catalog, services.reports()).addTo(routes);
-    new BatchOrderRoutes(catalog, lookup, clock).addTo(routes);
+    new BatchOrderRoutes(catalog, lookup, clock, self.toString().replaceFirst("/$", ""))
+        .addTo(routes);
     new PageRoutes(lookup, services).addTo(routes);
 
     GateRoutes.addTo(routes, catalog, jobs.suites(), clock, self);

@@ -18,7 +18,10 @@ public record Announce(String batch, long batchId, List<HookEvent> events, boole
   /** In one command. */
   public static final int MOST_EVENTS = 16;
 
-  /** By the batch's id, and the event's type and subject. For its end, the subject is the hook. */
+  /**
+   * By the batch's id, and the event's type and subject. For its end, the subject is the hook. The
+   * value is false while the hooks of a line may yet be told.
+   */
   public static final Table<Boolean> ANNOUNCED = new Table<>("announced", Boolean.class);
 
   @Override
@@ -34,15 +37,25 @@ public record Announce(String batch, long batchId, List<HookEvent> events, boole
           ANNOUNCED.put(tx, true, batchId, event.type(), hook.name());
           Outbox.add(tx, hook.name(), event);
         }
-      } else if (!ANNOUNCED.has(tx, batchId, event.type(), event.subject())) {
-        ANNOUNCED.put(tx, true, batchId, event.type(), event.subject());
-        hooks.stream()
-            .filter(hook -> hook.wants(event.type(), row))
-            .forEach(hook -> Outbox.add(tx, hook.name(), event));
+      } else {
+        tell(tx, row, event, hooks);
       }
     }
     BatchEnds.await(tx, row, gated);
     return null;
+  }
+
+  /** A line's hooks are still to be told of what was announced before the batch had its line. */
+  private void tell(Transaction tx, BatchRow row, HookEvent event, List<HookRow> hooks) {
+    boolean isFirst = !ANNOUNCED.has(tx, batchId, event.type(), event.subject());
+    boolean hasLine = row.declared().line() != null;
+    boolean linesAreTold = ANNOUNCED.get(tx, batchId, event.type(), event.subject()).orElse(false);
+    if (isFirst || hasLine && !linesAreTold) {
+      ANNOUNCED.put(tx, hasLine, batchId, event.type(), event.subject());
+      hooks.stream()
+          .filter(hook -> hook.wants(event.type(), row) && (isFirst || hook.line() != null))
+          .forEach(hook -> Outbox.add(tx, hook.name(), event));
+    }
   }
 
   /** For a batch that goes. */
