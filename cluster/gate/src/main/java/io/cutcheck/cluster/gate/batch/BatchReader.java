@@ -147,7 +147,7 @@ public final class BatchReader {
     for (String after = null; ; ) {
       var one =
           new ReadMembers(
-              batch.name(), batch.id(), null, ReadMembers.Detail.STATUSES, after, 1, null);
+              batch.name(), batch.id(), null, ReadMembers.Detail.STATUSES, after, 1, false, null);
       List<ReadMembers.Run> next = catalog.readRecent(one).runs().unpacked();
       if (next.isEmpty() || !prefixes.cover(next.getFirst().name())) {
         return next.isEmpty();
@@ -170,7 +170,14 @@ public final class BatchReader {
       ReadMembers.Page more =
           catalog.readRecent(
               new ReadMembers(
-                  batch.name(), batch.id(), null, ReadMembers.Detail.STATUSES, null, 1, false, after));
+                  batch.name(),
+                  batch.id(),
+                  null,
+                  ReadMembers.Detail.STATUSES,
+                  null,
+                  1,
+                  false,
+                  after));
       if (more.logs() == null) {
         throw new Unavailable("a node that is yet to be upgraded can't list so many rejections");
       }
