@@ -10,4 +10,4 @@
 
 **Test.** `ImportJepsenTest` has the write skew and the fractured read. `RandomTransactionsTest` now allows registers no miss.
 
-**Cost.** The import keeps the graph in memory, and goes over it once a round.
+**Cost.** On a busy machine, in one try each, the import of 200,000 transactions took 36 s for 7 at `serializable`, and 19 s for 9 at `strong-snapshot-isolation`. The first run has 2.4 times the events. 7,500 small random histories had no miss.

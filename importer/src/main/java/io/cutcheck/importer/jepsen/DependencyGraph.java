@@ -37,6 +37,7 @@ final class DependencyGraph {
   private int[] nextEdge = new int[64];
   private int edges;
   private int window;
+  private boolean hasNewPaths;
   private long[] bits = new long[0];
 
   /** Of the transactions that took effect. */
@@ -106,13 +107,15 @@ final class DependencyGraph {
       targets = Arrays.copyOf(targets, 2 * edges);
       nextEdge = Arrays.copyOf(nextEdge, 2 * edges);
     }
+    hasNewPaths |= !leads(from, to);
     targets[edges] = to;
     nextEdge[edges] = firstEdge[from];
     firstEdge[from] = edges++;
   }
 
-  int edges() {
-    return edges;
+  /** Whether an edge has come that the paths which were last found don't imply. */
+  boolean hasNewPaths() {
+    return hasNewPaths;
   }
 
   /** Finds the paths along the edges so far. False if there is a cycle. */
@@ -136,7 +139,10 @@ final class DependencyGraph {
       return false;
     }
     window = Math.min(Math.max(MOST_WORDS / count, LEAST_WINDOW_WORDS), count / Long.SIZE + 1);
-    bits = new long[count * window];
+    hasNewPaths = false;
+    // The nodes stay, and so does the size.
+    bits = bits.length == 0 ? new long[count * window] : bits;
+    Arrays.fill(bits, 0);
     for (int node : sorted) {
       for (int edge = firstEdge[node]; edge != NONE; edge = nextEdge[edge]) {
         passOn(place[node], place[targets[edge]]);

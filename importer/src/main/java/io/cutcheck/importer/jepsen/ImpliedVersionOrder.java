@@ -40,11 +40,7 @@ final class ImpliedVersionOrder {
   }
 
   static void infer(DependencyGraph graph, List<RegisterInference> registers, int steps) {
-    int known = -1;
-    for (int round = 0;
-        round < MOST_ROUNDS && graph.edges() > known && graph.findPaths();
-        round++) {
-      known = graph.edges();
+    for (int round = 0; round < MOST_ROUNDS && graph.hasNewPaths() && graph.findPaths(); round++) {
       for (RegisterInference register : registers) {
         new ImpliedVersionOrder(graph, register, Math.max(LEAST_WRITERS, MOST_PAIRS / steps))
             .orderAll();
