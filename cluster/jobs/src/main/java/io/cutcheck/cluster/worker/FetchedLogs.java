@@ -28,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,8 @@ final class FetchedLogs implements RunLogs {
 
   /** The last resort is a node that checks its copy first, and fetches one if it must. */
   private static final Duration PATIENT_SILENCE = Duration.ofSeconds(30);
+
+  private static final Duration BUCKET_SHUNNED = Duration.ofMinutes(1);
 
   private static final int SMALL_AT_ONCE_A_CORE = 4;
 
@@ -62,6 +65,7 @@ final class FetchedLogs implements RunLogs {
   private final Map<FileSlice, Future<Copy>> copies = new ConcurrentHashMap<>();
 
   private final AtomicLong excusedSteps = new AtomicLong();
+  private final AtomicReference<Long> bucketFailedAtNanos = new AtomicReference<>();
 
   /** The next job's bytes come first, and don't share the wire with those of a later one. */
   private final Semaphore large;
@@ -171,14 +175,27 @@ final class FetchedLogs implements RunLogs {
   }
 
   private Optional<Copy> fromBucket(FileSlice logs) {
+    if (bucket.isEmpty() || !mayTryBucket()) {
+      return Optional.empty();
+    }
     try {
-      return bucket.isEmpty()
-          ? Optional.empty()
-          : bucket.get().get(logs.file(), logs.offset(), logs.blob().bytes(), in -> take(logs, in));
+      Optional<Copy> copy =
+          bucket.get().get(logs.file(), logs.offset(), logs.blob().bytes(), in -> take(logs, in));
+      bucketFailedAtNanos.set(null);
+      return copy;
     } catch (IOException e) {
+      bucketFailedAtNanos.set(tasks.clock().nanoTime());
       LOG.warn("{} is fetched through a node: {}", logs.file(), e.getMessage());
       return Optional.empty();
     }
+  }
+
+  /** After a failure, only one fetch now and then waits for it. */
+  private boolean mayTryBucket() {
+    Long failed = bucketFailedAtNanos.get();
+    return failed == null
+        || tasks.clock().hasElapsed(BUCKET_SHUNNED, failed)
+            && bucketFailedAtNanos.compareAndSet(failed, tasks.clock().nanoTime());
   }
 
   private Copy fromNodes(FileSlice logs, WorkApi.Pass pass) throws IOException {

@@ -12,9 +12,12 @@ import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.catalog.job.JobInputs;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.common.BackgroundTasks;
+import io.cutcheck.cluster.common.Bucket;
 import io.cutcheck.cluster.common.Sha256;
+import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.jobs.JobRecord;
 import io.cutcheck.cluster.jobs.JobResults;
+import io.cutcheck.cluster.simulation.MemoryBucket;
 import io.cutcheck.cluster.simulation.RowFixtures;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import io.cutcheck.query.Report;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +139,28 @@ class WorkerCallsTest {
       assertThat(logs.<Long>read(slice, Files::size)).isEqualTo(answer.length);
       assertThat(folder).isEmptyDirectory();
     }
+  }
+
+  @Test
+  void aBucketThatHasFailedIsNotWaitedForAgainAtOnce() throws IOException {
+    var asked = new AtomicInteger();
+    Bucket silent =
+        new MemoryBucket(true)
+            .through(
+                (_, _, _) -> {
+                  asked.incrementAndGet();
+                  throw new Unavailable("timed out");
+                });
+    var withBucket =
+        new WorkerSettings(
+            "w", List.of(url), null, null, folder, Optional.of(silent), 1, 1, null, null);
+    var passes = new Passes(tasks.clock());
+    FileSlice slice = grant(passes).run().logs();
+    var logs = new FetchedLogs(link, passes, withBucket, new ScratchFolder(folder, 0), tasks);
+    for (int job = 0; job < 3; job++) {
+      assertThat(logs.bytes(slice)).isEqualTo(answer);
+    }
+    assertThat(asked).hasValue(1);
   }
 
   /** A job whose logs are what the server answers. */
