@@ -59,6 +59,21 @@ class UnevenFarmTest {
   }
 
   @Test
+  void aJobThatIsLateOnTwoWorkersTriesNoThird() {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          var farm = new SimulatedFarm(cluster, 10);
+          farm.workers.values().forEach(worker -> worker.hangsIn = HeldJob.Phase.RUNNING);
+          farm.start("node", NODE);
+          farm.sleep(1);
+          CheckId job = farm.send("night", 1);
+          farm.finish();
+          assertThat(farm.begun).containsExactly(job, job, job);
+        });
+  }
+
+  @Test
   void aLateJobNeedsNoIdleMachine() {
     SimulatedCluster.playMany(
         2,
