@@ -101,11 +101,10 @@ def each_event_happens_once_and_is_delivered(history: History) -> Breaches:
         if delivery["taken"]:
             taken[event[:2]].add(event)
     gated = {gate["batch"] for gate in history.calls("gate") if gate["stores"] and gate["status"] == 200}
-    recorded = {call["batch"] for call in history.calls("record_night") if call["status"] == 200}
     for batch, (night, known) in nights.items():
         symptoms, ends_issues = set(night["symptoms"]), night["role"] == "line" and not night["flaw"]
         due = {"issue.reported": len(symptoms - known), "issue.gone": len(known - symptoms) * ends_issues, "batch.ended": 1}
         for kind, most in due.items():
-            least = most if batch in (recorded if kind == "issue.gone" else gated) or kind == "batch.ended" and not night["flaw"] else 0
+            least = most if batch in gated or kind == "batch.ended" and not night["flaw"] else 0
             if not least <= len(taken[batch, kind]) <= most:
                 yield f"{len(taken[batch, kind])} of {kind} were delivered, and not {most}", night

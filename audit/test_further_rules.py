@@ -43,7 +43,6 @@ SOUND = {
     "first again": dict(op="gate", batch="first", stores=False, status=200, **saying(1)),
     **night("second", ["x"], 0), **night("short", ["x"], 3, "short"), **night("rejected", ["x"], 2, "rejected"),
     **night("clean", [], 0), **delivery("clean", "issue.gone"),
-    "clean recorded": dict(op="record_night", batch="clean", status=200),
     "own": dict(op="use_token", token="t", own=True, status=404),
     "foreign": dict(op="use_token", token="t", own=False, status=403),
     "upload": dict(op="upload", run="r", status=201, batch=None, suite=None),

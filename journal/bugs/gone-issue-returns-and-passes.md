@@ -14,7 +14,7 @@ After 4, 0 and 6 failures of 200, the last word was `issue.gone`.
 
 ## Fix
 
-On a line, an issue is gone on the first night after which nothing would excuse it, and back only if the gate says so. The event follows the record of that night.
+On a line, an issue is gone on the first night after which nothing would excuse it, and back only if the gate says so. Unless a resolution has closed the issue, the event follows the record of that night.
 
 ## Test
 

@@ -29,13 +29,24 @@ public final class HookEvents {
   /** Stores what a gate is about to report, so that hooks hear of it whatever happens next. */
   public static void announce(Catalog catalog, BatchDigest digest, String site) throws Unavailable {
     announce(catalog, digest, site, HookEvent.ISSUE_REPORTED, Issue::alarming);
+    if (digest.gate().line() != null) {
+      announceGone(catalog, digest, site, it -> isGone(it) && it.resolved());
+    }
   }
 
-  /** Comes once the batch's night is recorded, since only that closes an issue. */
+  /**
+   * Comes once the batch's night is recorded, since only that closes an issue that nobody has
+   * resolved.
+   */
   public static void announceGone(Catalog catalog, BatchDigest digest, String site)
       throws Unavailable {
-    if (digest.issues().stream().anyMatch(HookEvents::isGone)) {
-      announce(catalog, digest, site, HookEvent.ISSUE_GONE, HookEvents::isGone);
+    announceGone(catalog, digest, site, HookEvents::isGone);
+  }
+
+  private static void announceGone(
+      Catalog catalog, BatchDigest digest, String site, Predicate<Issue> which) throws Unavailable {
+    if (digest.issues().stream().anyMatch(which)) {
+      announce(catalog, digest, site, HookEvent.ISSUE_GONE, which);
     }
   }
 
