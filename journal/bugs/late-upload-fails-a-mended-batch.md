@@ -6,7 +6,7 @@
 
 **Cause.** `Reject` did not know the name that had been sent.
 
-**Fix.** `Call` carries the name as sent, and `UploadNames` holds the call against the deletion of that name, of each qualified one, and of a member from the same place. `Reject` also yields to a later mending or taking of that name.
+**Fix.** `Call` carries the name as sent, and `UploadNames` holds the call against the deletion of that name, of each qualified one, and of a member from the same place. `Reject` also yields to a later mending or taking of any of those names. A first fix covered only the name that was sent, and an independent test of it found the same with `RUN@BATCH`.
 
 **Test.** `LateCallsRuleTest.aConflictDoesNotFailABatchThatWasMendedSince`.
 

@@ -62,6 +62,9 @@ class ReceiptsTest {
       assertThatThrownBy(() -> library.describeRun("good")).hasMessageContaining(LACKS);
       showing(api, lost.toString(), "/v1/runs/good").is(412);
       showing(api, kept + ", " + lost, "/v1/runs/good").is(412);
+      var twoLines =
+          api.request("/v1/runs/good").headers(HEADER, kept.toString(), HEADER, lost.toString());
+      api.send(twoLines).is(412);
       showing(api, kept.toString(), "/v1/runs/good").is(200);
       api.persist("/v1/runs/later").is(404);
       assertThat(alarms(api)).singleElement().asString().contains(LACKS);

@@ -190,6 +190,11 @@ public final class HttpCall implements PeerEndpoint.Request {
     return Optional.ofNullable(request.getHeaders().get(name));
   }
 
+  /** For a header that is a list, which may come as several lines. */
+  List<String> requestHeaderLines(String name) {
+    return request.getHeaders().getValuesList(name);
+  }
+
   /** In lower case, and in the order in which they came. */
   List<String> requestHeaderNames() {
     return request.getHeaders().stream().map(HttpField::getLowerCaseName).toList();

@@ -60,7 +60,7 @@ public record ReceiptFilter(
   }
 
   private static List<Receipt> shownBy(HttpCall call) {
-    String header = call.requestHeader(ApiHeaders.RECEIPT).orElse("");
+    String header = String.join(",", call.requestHeaderLines(ApiHeaders.RECEIPT));
     List<Optional<Receipt>> all =
         Arrays.stream(header.split(","))
             .filter(text -> !text.isBlank())

@@ -29,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateCallsRuleTest {
   private final Client client = new Client();
@@ -276,11 +278,12 @@ class LateCallsRuleTest {
     assertThat(client.stored("ops-secret").orElseThrow().tags().values()).isEmpty();
   }
 
-  @Test
-  void aConflictDoesNotFailABatchThatWasMendedSince() {
+  @ParameterizedTest
+  @ValueSource(strings = {"r", "r@b"})
+  void aConflictDoesNotFailABatchThatWasMendedSince(String storedAs) {
     Call sent = client.now().sentAs("r");
-    client.run(client.reject("r", "b"));
-    client.run(client.upload("r", "b"));
+    client.run(client.reject(storedAs, "b"));
+    client.run(client.upload(storedAs, "b"));
     var problem = Rejections.problem("name_taken", "taken");
     String hash = Client.blob("broken").hash();
 

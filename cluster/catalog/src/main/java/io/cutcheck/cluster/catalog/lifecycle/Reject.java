@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.batch.Rejections;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.cluster.ClusterState;
+import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import java.util.Optional;
 
@@ -51,22 +52,23 @@ public record Reject(
   }
 
   /**
-   * When the name that was sent was last deleted, mended or taken. A call without a position is not
+   * When any name of the upload was last deleted, mended or taken. A call without a position is not
    * held against the taking, so the loser of a race for a name hears of its conflict at once.
    */
   private long nameLastSet(Transaction tx, long batchId) {
-    String sent = call.name();
-    if (sent == null) {
+    if (call.name() == null) {
       return 0;
     }
-    long taken =
-        RunTable.RUNS
-            .get(tx, sent)
-            .filter(_ -> run == null && !call.undated())
-            .map(other -> ClusterState.positionOf(other.id()))
-            .orElse(0L);
-    long mended = Tombstones.at(tx, Rejections.REJECTIONS.key(batchId, sent));
-    long deleted = UploadNames.deletedAt(tx, call, batch, run == null ? sent : run);
-    return Math.max(taken, Math.max(mended, deleted));
+    String own = run == null ? call.name() : run;
+    long last = UploadNames.deletedAt(tx, call, batch, own);
+    for (String name : UploadNames.of(tx, call, batch, own)) {
+      last = Math.max(last, Tombstones.at(tx, Rejections.REJECTIONS.key(batchId, name)));
+      if (run == null
+          && !call.undated()
+          && RunTable.RUNS.get(tx, name).orElse(null) instanceof RunRow other) {
+        last = Math.max(last, ClusterState.positionOf(other.id()));
+      }
+    }
+    return last;
   }
 }

@@ -10,7 +10,10 @@ import io.cutcheck.cluster.catalog.call.Tombstones;
 import io.cutcheck.cluster.catalog.run.RunTable;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.common.UploadOrigin;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Holds an upload against the name that its client sent, and every name that its run may have had
@@ -26,22 +29,23 @@ final class UploadNames {
    * @param run the name that the node has chosen
    */
   static long deletedAt(Rows rows, Call call, String batch, String run) {
-    String sent = Objects.requireNonNullElse(call.name(), run);
-    long last = Math.max(deletedAt(rows, run), sent.equals(run) ? 0 : deletedAt(rows, sent));
-    if (batch == null || call.name() == null) {
-      return last;
-    }
-    // A longer name is given only while the one before it is taken.
-    for (String name : (Iterable<String>) NameRule.allQualified(sent, batch)::iterator) {
-      long deleted = deletedAt(rows, name);
-      if (deleted == 0 && !RunTable.RUNS.has(rows, name)) {
-        break;
-      }
-      last = Math.max(last, deleted);
-    }
-    return call.origin() == null
+    long last =
+        of(rows, call, batch, run).stream().mapToLong(it -> deletedAt(rows, it)).max().orElse(0);
+    return batch == null || call.origin() == null
         ? last
         : Math.max(last, Tombstones.at(rows, placeKey(batch, call.origin())));
+  }
+
+  /** The names that the run has, was sent under, or may have been given before. */
+  static Set<String> of(Rows rows, Call call, String batch, String run) {
+    var names = new TreeSet<>(List.of(run, Objects.requireNonNullElse(call.name(), run)));
+    if (batch != null && call.name() != null) {
+      // A longer name is given only while the one before it is taken.
+      NameRule.allQualified(call.name(), batch)
+          .takeWhile(name -> deletedAt(rows, name) > 0 || RunTable.RUNS.has(rows, name))
+          .forEach(names::add);
+    }
+    return names;
   }
 
   private static long deletedAt(Rows rows, String run) {
