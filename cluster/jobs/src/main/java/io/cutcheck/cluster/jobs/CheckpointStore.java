@@ -59,7 +59,7 @@ public record CheckpointStore(Catalog catalog, RunStore store, LongSupplier spac
   @Override
   public boolean save(CheckId job, String key, long steps, long unreadableSteps, byte[] bytes)
       throws IOException, InterruptedException {
-    var space = new CheckpointSpace(spaceBytes.getAsLong(), store.scratch().freeBytes());
+    var space = new CheckpointSpace(spaceBytes.getAsLong(), store.scratch().bytesAboveReserve());
     FileSlice logs =
         catalog
             .readRecent(new Place(job, key, bytes.length, space, steps, unreadableSteps))

@@ -26,8 +26,8 @@ public final class ReportRoom {
   /** The backlog is read sooner once so small a part of the room has gone. */
   private static final int READ_EACH_PART = 256;
 
-  /** About that of a full-size run. It stands until this node has stored a report. */
-  private static final long GUESSED_BYTES = 128 << 10;
+  /** Between a small run's and a full-size one's. It stands until this node has stored a report. */
+  private static final long GUESSED_BYTES = 32 << 10;
 
   /** A job's rows and blocks in the catalog, and the rest of its file's last block. */
   private static final long BYTES_BESIDE = 8 << 10;

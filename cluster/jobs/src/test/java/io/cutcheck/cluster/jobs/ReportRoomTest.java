@@ -3,6 +3,7 @@ package io.cutcheck.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutcheck.cluster.catalog.check.CheckId;
 import io.cutcheck.cluster.catalog.check.JobClaim;
 import io.cutcheck.cluster.catalog.check.JobOrigin;
 import io.cutcheck.cluster.store.RunStore;
@@ -30,6 +31,12 @@ class ReportRoomTest {
       assertThatThrownBy(() -> node.addRun("refused", "logs")).hasMessageContaining("disk is full");
       assertThat(store.save("a", node.rows().run("a").logs(), new byte[9]).blob().bytes())
           .isEqualTo(9);
+
+      var job = new CheckId(node.rows().run("a").id(), "a", "suite@v1");
+      assertThat(
+              new CheckpointStore(node.catalog(), store, () -> 0)
+                  .save(job, "key", 1, 0, new byte[9]))
+          .isTrue();
 
       var ofMany = new ReportRoom(node.catalog(), store, () -> 100, node.tasks().clock());
       ofMany.noteReport(store.scratch().bytesAboveReserve() / 2);

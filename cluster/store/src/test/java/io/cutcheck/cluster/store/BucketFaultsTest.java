@@ -73,6 +73,11 @@ class BucketFaultsTest {
                 throw new Unavailable("403");
               });
           stores.sleep(16);
+          assertThat(store.ownFault()).as("while only its probes have failed").isEmpty();
+
+          assertThatThrownBy(
+                  () -> cluster.node("n0").call(() -> store.save("run", null, new byte[1])))
+              .isInstanceOf(Unavailable.class);
           assertThat(store.ownFault()).as("while the catalog gets its ticks").isPresent();
 
           stores.isTicking = false;

@@ -33,6 +33,7 @@ import io.cutcheck.cluster.store.scratch.HashedFile;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +55,9 @@ public final class BucketStore implements RunStore {
 
   private static final int PUT_AT_ONCE = 32;
 
+  /** A node that is sent nothing can't prove itself, so it is tried again after this. */
+  private static final Duration FAILURE_COUNTS_FOR = Duration.ofMinutes(2);
+
   private interface Put {
     void to(String key) throws IOException;
   }
@@ -71,6 +75,9 @@ public final class BucketStore implements RunStore {
   private final Repacker packs;
   private final Semaphore salvaging = new Semaphore(1);
   private final BucketMaintenance maintenance;
+
+  /** Null if the last put of a file has succeeded. A bucket may refuse only the probe. */
+  private volatile Long putFailedAtNanos;
 
   public BucketStore(
       Bucket bucket,
@@ -158,8 +165,10 @@ public final class BucketStore implements RunStore {
     var file = new StoredFile(name, blob, List.of(), stamp);
     try (var _ = fence.hold(stamp)) {
       put.to(name);
+      putFailedAtNanos = null;
       return file;
     } catch (IOException e) {
+      putFailedAtNanos = tasks.clock().nanoTime();
       discard(file); // It may have landed all the same.
       throw e;
     }
@@ -270,7 +279,9 @@ public final class BucketStore implements RunStore {
 
   @Override
   public Optional<String> ownFault() {
-    return maintenance.isRefusedAlone()
+    return putFailedAtNanos instanceof Long failed
+            && !tasks.clock().hasElapsed(FAILURE_COUNTS_FOR, failed)
+            && maintenance.isRefusedAlone()
         ? Optional.of(
             bucket.location() + " takes other nodes' writes, but not this one's; see its log")
         : Optional.empty();

@@ -115,7 +115,7 @@ public final class ScratchFolder {
     return Math.max(0, bytesAboveReserve() - owedBytes);
   }
 
-  /** Room for the copies of runs that are acknowledged already. */
+  /** Room for the copies and checkpoints of runs that are acknowledged already. */
   public long bytesAboveReserve() {
     try {
       return Math.max(0, volume.getUsableSpace() - reserveBytes);
