@@ -10,4 +10,4 @@
 
 **Test.** `SpreadTest.aDrainWaitsWhileOnlyThePlaceOfTheOtherCopiesHasRoom`.
 
-**Cost.** A drain waits for room elsewhere. A file with one sound copy may get a fourth replica.
+**Cost.** A drain waits for room elsewhere. If no replica may go, the file gets a fourth, which stays if the others all return. A first fix made that copy only for a file with one sound copy, and so left files at two; `SpreadTest.aThirdCopyIsMadeThoughNoOtherZoneHasRoom` shows that.

@@ -10,6 +10,7 @@ import io.cutcheck.cluster.catalog.Transaction;
 import io.cutcheck.cluster.catalog.batch.Doubt;
 import io.cutcheck.cluster.catalog.call.Call;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
+import io.cutcheck.cluster.catalog.file.FileRow;
 import io.cutcheck.cluster.catalog.node.CancelDrain;
 import io.cutcheck.cluster.catalog.node.DrainList;
 import io.cutcheck.cluster.catalog.node.Join;
@@ -19,6 +20,7 @@ import io.cutcheck.cluster.catalog.node.NodeRow;
 import io.cutcheck.cluster.catalog.node.StartDrain;
 import io.cutcheck.cluster.catalog.run.OversizedLogs;
 import io.cutcheck.cluster.catalog.run.StoreReturns;
+import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.peer.Member;
 import io.cutcheck.cluster.simulation.SimulatedNode;
 import io.cutcheck.cluster.store.SimulatedStores.Medium;
@@ -26,6 +28,8 @@ import io.cutcheck.cluster.store.cleanup.UnreferencedFiles;
 import io.cutcheck.cluster.store.repair.DrainStatus;
 import io.cutcheck.cluster.store.repair.Drains;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -261,6 +265,36 @@ class DrainTest {
 
           catalog.execute(new OversizedLogs.Note(large, false));
           assertThat(mayGo(asked)).isTrue();
+        });
+  }
+
+  @Test
+  void aNodeMayNotGoWithAPackThatMayStandInForOneWhoseNodeIsAway() {
+    SimulatedStores.play(
+        1,
+        Medium.DISKS,
+        7,
+        FORTNIGHT,
+        (cluster, stores) -> {
+          FileRow pack =
+              RunClient.uploadPack(cluster, stores, "r", 3, it -> it).getFirst().logsFile();
+          stores.sleep(5);
+          for (String id : pack.replicas()) {
+            cluster.node(id).kill();
+          }
+          SimulatedNode asked =
+              cluster.nodes().stream().filter(stores::isReady).findFirst().orElseThrow();
+          byte[] content = {1};
+          FileName stray = FileName.parse(pack.name()).withContent(Sha256.of(content));
+          Path path = stores.folderOf(asked.id()).resolve(stray.toString());
+          Files.createDirectories(path.getParent());
+          Files.write(path, content);
+          stores.sleep(60);
+          stores.drain(asked.id());
+          stores.sleep(60);
+
+          assertThat(mayGo(asked)).isFalse();
+          assertThat(status(asked, 0).unconfirmed()).containsExactly(asked.id());
         });
   }
 

@@ -428,6 +428,20 @@ class SpreadTest {
   }
 
   @Test
+  void aThirdCopyIsMadeThoughNoOtherZoneHasRoom() {
+    play(
+        Place.ZONE,
+        (cluster, stores) -> {
+          List<RunClient> runs = uploadToAAndB0(cluster, stores, Place.ZONE);
+          cluster.node("b0").kill();
+          stores.sleep(60);
+          for (RunClient run : runs) {
+            assertThat(run.logsFile().replicas()).containsExactlyInAnyOrder("a0", "a1", "a2", "b0");
+          }
+        });
+  }
+
+  @Test
   void aCopyIsNotSpareWhileTheReplicasLieInOnePlace() {
     play(
         Place.ZONE,

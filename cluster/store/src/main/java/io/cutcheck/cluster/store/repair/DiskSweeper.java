@@ -11,6 +11,7 @@ import io.cutcheck.cluster.peer.PeerEndpoint;
 import io.cutcheck.cluster.store.Fence;
 import io.cutcheck.cluster.store.FileName;
 import io.cutcheck.cluster.store.FilePage;
+import io.cutcheck.cluster.store.Pack;
 import io.cutcheck.cluster.store.StoreViewReader;
 import io.cutcheck.cluster.store.cleanup.OrphanSweep;
 import io.cutcheck.cluster.store.cleanup.PackSearch;
@@ -58,6 +59,9 @@ public final class DiskSweeper {
   /** Copies of lost files that need not be read again while they lie aside. */
   private final Set<FileName> unsound = new HashSet<>();
 
+  /** Stray packs whose folders' recorded files have been confirmed. */
+  private final Set<FileName> superseded = new HashSet<>();
+
   private volatile int runsSetAside;
   private volatile boolean mayHaveSpare = true;
   private boolean keptSpare;
@@ -97,7 +101,10 @@ public final class DiskSweeper {
         });
   }
 
-  /** Answers false once a sweep has left no copy of a file whose row names only other nodes. */
+  /**
+   * Answers false once a sweep has left no copy of a file whose row names only other nodes, nor a
+   * pack that may stand in for one.
+   */
   public PeerEndpoint endpoint() {
     return PeerEndpoint.get(SPARES, _ -> mayHaveSpare);
   }
@@ -162,6 +169,9 @@ public final class DiskSweeper {
         }
       }
       search.through(unknown);
+      for (FileName file : unknown) {
+        keptSpare |= isNeededAsSuccessor(file);
+      }
       for (FileName file : unknown) {
         boolean waits =
             disk.uncheckedPart(file).isPresent()
@@ -229,6 +239,20 @@ public final class DiskSweeper {
             .allMatch(it -> strays.clock() - it.since() > strays.retention().toMillis())
         && !mayBeSuccessor(file)
         && !catalog.readRecent(new LostLogs.MayBeIn(file.toString()));
+  }
+
+  /**
+   * Once settled for a pack, that is not asked in every sweep, since it has copies read through.
+   */
+  private boolean isNeededAsSuccessor(FileName file) throws IOException, InterruptedException {
+    if (!Pack.isFolder(file.run()) || superseded.contains(file)) {
+      return false;
+    }
+    boolean isNeeded = mayBeSuccessor(file);
+    if (!isNeeded && superseded.size() < MOST_REMEMBERED) {
+      superseded.add(file);
+    }
+    return isNeeded;
   }
 
   /** A restored catalog may name only the pack that this one has replaced, in the same folder. */

@@ -197,16 +197,14 @@ public record ReplicaRepair(
         return probe.spared().isEmpty() ? State.AWAITING_RESTART : State.LACKING;
       }
       for (Member candidate : candidates) {
+        // If no replica may go, the file gets a further one.
         List<Member> after = Stream.concat(staying.stream(), Stream.of(candidate)).toList();
         String displaced =
             replaceable.reversed().stream()
                 .filter(node -> full && mayDisplace(node, after))
                 .findFirst()
                 .orElse(null);
-        // A file in danger gets a further copy wherever that may be.
-        if (full && displaced == null && probe.sound().size() >= terms.majority()) {
-          continue;
-        }
+
         if (mustDefer()) {
           return State.DEFERRED;
         }
