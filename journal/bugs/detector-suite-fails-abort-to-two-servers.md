@@ -6,8 +6,8 @@
 
 **Cause.** Every abort was judged for as long as it was in flight.
 
-**Fix.** An abort is not judged once a copy of it has arrived. It is a copy if the other caused it, or if its sender had heard of no further wait of the victim. To excuse every later abort would pass a phantom whose id is used again. The cookbook's recipe knows copies that are sent together or relayed.
+**Fix.** An abort is not judged once a copy of it has arrived. It is a copy if it was sent with the other, or passes it on. A first fix also excused any abort whose sender had heard of no further wait of the victim. A review showed that this passed a phantom after the victim's restart, and was quadratic in one name's aborts. So an abort that is sent again in a later event is judged by itself, as before.
 
 **Test.** The fixture `victim-aborted-on-two-servers` passes, and `victim-aborted-again` fails.
 
-**Cost.** About a quarter more time for the suite on 32,000 events, in one try.
+**Cost.** Two more conditions for each abort.

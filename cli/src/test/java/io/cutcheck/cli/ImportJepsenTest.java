@@ -60,6 +60,7 @@ class ImportJepsenTest {
           0 ok write 1; 1 invoke write nil; 1 +info write 2; 0 ok read 2             @ @
           0 ok write 1; 1 invoke write nil; 1 +info write 2; 0 ok read nil           @ @ not linearizable
           0 invoke write 1; 0 +info write :timed-out; 1 ok read 1                    @ @
+          0 invoke write 1; 0 +info write "timed-out"; 1 ok read 1                   @ @
           0 ok write 1 :key 1; 1 invoke read nil; 1 +ok read nil :key 1              @ @ not linearizable
           0 ok write [0 1]; 0 ok write [1 2]; 1 invoke read [0 nil]; 1 +ok read [0 1]; 2 fail read nil @ @
           0 ok write [0 1]; 0 ok write [1 2]; 1 invoke read 0; 1 +ok read [0 1]      @ @
@@ -190,6 +191,7 @@ class ImportJepsenTest {
       textBlock =
           """
           1 ok read []; 0 ok add 1; 1 info read nil                     @ unjudged-calls
+          0 ok add 1 :key 1; 0 ok add 1 :key 2; 1 ok read 1 :key 1      @ unjudged-calls
           0 ok transfer {}; 1 ok read {0 45, 1 50}                      @ guessed-value
           0 invoke write nil; 0 +ok write 1; 1 info write nil; 0 ok read nil @ guessed-value
           0 ok write 1; 1 +ok read 1                                    @ missing-invocations

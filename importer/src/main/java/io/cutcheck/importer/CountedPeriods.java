@@ -33,8 +33,7 @@ final class CountedPeriods {
   static boolean cover(Collection<CountedPeriod> periods, NavigableSet<Long> starts) {
     List<CountedPeriod> sorted =
         periods.stream().sorted(Comparator.comparingLong(CountedPeriod::from)).toList();
-    if (sorted.isEmpty()
-        || sorted.getFirst().isDelta && starts.first() < sorted.getFirst().from - LATE_START) {
+    if (sorted.isEmpty() || starts.first() < sorted.getFirst().from - LATE_START) {
       return false;
     }
     long counted = sorted.getFirst().latestEnd();

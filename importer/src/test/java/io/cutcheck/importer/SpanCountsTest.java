@@ -45,6 +45,7 @@ class SpanCountsTest {
     "web 5 1 15; web 18 1 25, merged-instances",
     "web 5 2 15, uncounted-spans",
     "web 5 1 12 delta; web 18 1 25 delta, uncounted-spans",
+    "web 15 2 25, uncounted-spans",
     "web 15 2 25 delta, uncounted-spans",
     "web 5 1 8; web 18 1 25, uncounted-spans merged-instances",
     "web 5 3, lost-events",

@@ -54,7 +54,10 @@ final class CallValues {
 
   /** Early versions of Jepsen put an error, such as :timed-out, in the place of the value. */
   static boolean hasErrorAsValue(ClientCall call) {
-    return !call.isOk() && call.argument() != null && call.result() instanceof EdnKeyword;
+    return !call.isOk()
+        && call.argument() != null
+        && (call.result() instanceof EdnKeyword
+            || call.result() instanceof String && !(call.argument() instanceof String));
   }
 
   private static boolean lacksItsValue(ClientCall call) {

@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /** Logs the workloads whose reads are each held against an invariant. */
 record InvariantLogs(JepsenHistory history, RunFolder run) {
@@ -77,8 +79,17 @@ record InvariantLogs(JepsenHistory history, RunFolder run) {
         integer(call.is("add") ? call.argument() : call.result(), call);
       }
     }
-    if (history.calls().stream().noneMatch(it -> it.is("read") && it.isOk())) {
-      history.doubts().add(DoubtKind.UNJUDGED_CALLS, "no read is ok, so no add is judged");
+    Set<String> read =
+        history.calls().stream()
+            .filter(it -> it.is("read") && it.isOk())
+            .map(ClientCall::keyText)
+            .collect(Collectors.toSet());
+    if (history.calls().stream().anyMatch(it -> it.isOk() && !read.contains(it.keyText()))) {
+      history
+          .doubts()
+          .add(
+              DoubtKind.UNJUDGED_CALLS,
+              "a counter has no read that is ok, so its adds are not judged");
     }
     RunningSums sureRises = sums(it -> it.isOk() && (Long) it.argument() > 0, ClientCall::ended);
     RunningSums sureFalls = sums(it -> it.isOk() && (Long) it.argument() < 0, ClientCall::ended);
