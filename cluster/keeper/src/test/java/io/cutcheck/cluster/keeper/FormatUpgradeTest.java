@@ -89,7 +89,8 @@ public class FormatUpgradeTest {
     log.awaitWhole();
     for (String node : log.nodes) {
       assertThat(log.read(node, new Conversions())).hasSize(ROWS).containsOnly(1);
-      assertThat(log.read(node, new Ledger.GetState()).level()).isEqualTo(FormatLevel.NEWEST);
+      assertThat(log.read(node, new Ledger.GetState()).level())
+          .isEqualTo(FormatLevel.OLDEST_SERVED);
     }
   }
 

@@ -13,6 +13,7 @@ import io.cutcheck.cluster.peer.Peers;
 import io.cutcheck.cluster.peer.Transport;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,6 +123,9 @@ class SplitTreeTest {
     public <T> T exchange(
         Member peer, String path, byte[] body, Duration silence, BodyReader<T> reader)
         throws IOException {
+      if ("/peer/knock".equals(path)) { // Beside any call that takes three seconds.
+        return reader.read(InputStream.nullInputStream());
+      }
       PeerEndpoint endpoint =
           nodes.get(peer).endpoints().stream()
               .filter(it -> it.pattern().equals(path))
