@@ -5,7 +5,6 @@ import io.cutcheck.cluster.catalog.Rows;
 import io.cutcheck.cluster.catalog.StartupCommand;
 import io.cutcheck.cluster.catalog.Table;
 import io.cutcheck.cluster.catalog.Transaction;
-import io.cutcheck.cluster.catalog.cluster.HistoryTable;
 import io.cutcheck.cluster.catalog.cluster.RebuildDoubt;
 import java.util.Optional;
 
@@ -15,7 +14,7 @@ import java.util.Optional;
  * its node may not go, whatever an operator has accepted.
  */
 public final class StoreReturns {
-  /** The format level from which this is on record. Below it, the doubt stands for the record. */
+  /** The format level from which this is on record. Below it, no return counts as ended. */
   public static final int LEVEL = 4;
 
   /** By holder. */
@@ -44,9 +43,7 @@ public final class StoreReturns {
   public record Owed(String holder) implements Query<Long> {
     @Override
     public Long read(Rows rows) {
-      if (HistoryTable.level(rows) < LEVEL) {
-        return new RebuildDoubt.OpenSince().read(rows);
-      }
+
       return stage(rows, holder).orElse(Stage.UNDER_WAY) == Stage.UNDER_WAY
           ? RebuildDoubt.raisedAt(rows)
           : 0;
