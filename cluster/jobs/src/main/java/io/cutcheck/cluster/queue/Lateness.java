@@ -3,8 +3,10 @@ package io.cutcheck.cluster.queue;
 import io.cutcheck.cluster.jobs.HeldJob;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,6 +38,7 @@ final class Lateness {
         long worked = millis < lease.workedMillis ? millis : millis - lease.workedMillis;
         lease.workedMillis = millis;
         allWorked += worked;
+        lease.workedAtNanos = worked > 0 ? now : lease.workedAtNanos;
         // The owner of a shared search mostly waits for its helpers.
         if (lease.onPaceAtNanos == null
             || lease.isShared() && !Objects.equals(lease.progress, job.progress())) {
@@ -56,6 +59,13 @@ final class Lateness {
   private static void credit(Lease lease, long workedMillis, long now) {
     long nanos = TimeUnit.MILLISECONDS.toNanos(Math.clamp(workedMillis, 0, Integer.MAX_VALUE));
     lease.onPaceAtNanos = Math.min(now, lease.onPaceAtNanos + PACE_DIVISOR * nanos);
+  }
+
+  /** Of those that still get any time, the one that has had the most. */
+  static Optional<Lease> furthest(List<Lease> leases, long now) {
+    return leases.stream()
+        .filter(it -> it.workedMillis > 0 && now - it.workedAtNanos < LEAST_BOUND_NANOS)
+        .max(Comparator.comparingLong(it -> it.workedMillis));
   }
 
   /** Returns whether that has changed. */

@@ -74,6 +74,28 @@ class UnevenFarmTest {
   }
 
   @Test
+  void whereAllCrawlAJobEndsWithAtMostTwoMachinesAtIt() {
+    SimulatedCluster.playMany(
+        2,
+        cluster -> {
+          var farm = new SimulatedFarm(cluster, 6);
+          for (ModelWorker worker : farm.workers.values()) {
+            worker.speed = 0.1;
+            worker.notices = false;
+          }
+          CheckId job = farm.send("night", 10);
+          while (farm.now() < 102) {
+            farm.sleep(1);
+            // One that is relieved hears of it a moment after the next has begun.
+            int holders = farm.holdersOf(job).size();
+            farm.sleep(1);
+            assertThat(Math.min(holders, farm.holdersOf(job).size())).isLessThan(3);
+          }
+          assertThat(farm.done).hasSize(1);
+        });
+  }
+
+  @Test
   void aLateJobNeedsNoIdleMachine() {
     SimulatedCluster.playMany(
         2,
@@ -185,6 +207,13 @@ class UnevenFarmTest {
     assertThat(
             Stream.of(fresh, again).map(it -> queue.leaseOf(it.check()).orElseThrow().taker.name))
         .containsExactly("small", "node");
+
+    queue.hear(call("alike", 1, WORKER, List.of()));
+    queue.hear(call("large", 1, new Capacity(Capacity.Kind.WORKER, 1, 9000, false), List.of()));
+    var third = new Ticket(ticket(3, 1).check(), failed, 1, 1, 1, List.of());
+    queue.add(third);
+    queue.assign();
+    assertThat(queue.leaseOf(third.check()).orElseThrow().taker.name).isEqualTo("large");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.cutcheck.cluster.keeper.LogContext;
 import io.cutcheck.cluster.keeper.leader.KeeperRole;
 import io.cutcheck.cluster.keeper.leader.Leader;
 import io.cutcheck.cluster.keeper.rpc.LogCall;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +92,9 @@ final class SlowLeaderCheck {
   /** If the bucket is as slow for them, this keeper's own put ends first. */
   private List<String> ableToPutItsBlock(Leader term) throws InterruptedException {
     Optional<LogBlock> block = term.unconfirmedFor(HUNG_PUT);
-    if (block.isEmpty() || !(context.archive() instanceof BucketArchive)) {
+    if (block.isEmpty()
+        || !(context.archive() instanceof BucketArchive bucket)
+        || mayHave(bucket, block.get())) {
       return List.of();
     }
     Map<String, Boolean> able =
@@ -100,6 +103,15 @@ final class SlowLeaderCheck {
     return block.equals(term.unconfirmedFor(HUNG_PUT))
         ? able.keySet().stream().filter(able::get).toList()
         : List.of();
+  }
+
+  /** The others would then only read it, which says nothing of their puts. */
+  private static boolean mayHave(BucketArchive bucket, LogBlock block) {
+    try {
+      return bucket.has(block);
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   /** The others are asked second, so that a fault which begins for all is not taken for its own. */
