@@ -28,6 +28,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [reading-producers](reading-producers.md) | real exports, ShiViz files and tars; what the cookbook had assumed |
 | | [column-logs](column-logs.md) | a second encoding of logs: the review of its specification, the tape, and the writers |
 | | [column-reader](column-reader.md) | reading and converting column logs; when two logs are the same; why no parser is generated |
+| | [appended-tape](appended-tape.md) | the tape is only appended to, under a lock on the log; what an event costs |
 | | [run-identity](run-identity.md) | a batch knows a run by a digest of its trace, in any encoding |
 | | [outside-assumptions](outside-assumptions.md) | the JVM's exit codes and options, TOML 1.1, and dependencies |
 | | [logging-libraries](logging-libraries.md) | one write for each event, and tests that run the program |
@@ -102,6 +103,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [simulation](simulation.md) | the cluster's blocking code on virtual threads, in virtual time |
 | | [dealing-out-jobs](dealing-out-jobs.md) | queues in order of arrival, sharing the end of a burst, and turns that lose nothing |
 | | [one-queue](one-queue.md) | one queue that nodes and workers pull from: leases, late jobs, fair shares, and what was wrong at first |
+| | [late-jobs](late-jobs.md) | the leader times each lease, and a job stays in its line until it is granted |
 | | [small-waits](small-waits.md) | small runs among large ones, frozen nodes, idle nodes, and the cluster's part of a full-size run |
 | | [sharing-a-node](sharing-a-node.md) | classes of work, shares, turns and cancelling |
 | | [waits](waits.md) | why runs waited on real machines, and what each remedy gained and cost |
@@ -140,6 +142,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [gate](gate.md) | only a record excuses a failure; misses and false alarms over months of nights |
 | | [nights-by-fingerprint](nights-by-fingerprint.md) | each fingerprint is judged by its own nights; what that catches, and its false alarms |
 | | [recorded-answers](recorded-answers.md) | store what the gate said, with a hash of the batch, in place of judging at every reading |
+| | [resolutions-and-repeated-gates](resolutions-and-repeated-gates.md) | a resolution is a position, and is asked first; one gate measures a night |
 | | [open-and-closed-bugs](open-and-closed-bugs.md) | a bug is open or closed, and rates get one test; its bound, and what that costs in power |
 | | [trying-the-gate](trying-the-gate.md) | an independent attempt to pass with an unexcused failure or a doubtful import |
 | | [folders-of-runs](folders-of-runs.md) | telling runs from hosts, and from their own copies |
