@@ -226,3 +226,25 @@ def test_a_program_takes_back_its_own_mark_of_a_failed_start_and_no_other(run, l
         assert run.answers(language, [say("open", "a")])[0].startswith("error")
         first.communicate("".join(command + "\n" for command in fallback[1:]).encode())
     assert run.check().returncode == 2
+
+
+@pytest.mark.parametrize("fault", ["deleted", "put back", "moved"])
+def test_a_writer_that_loses_its_files_has_its_run_rejected(run, language, fault):
+    run.play("go", [say("open", "b"), "event", "close"])
+    with run.start(language, [say("open", "a"), say("label", "1"), "event"]) as driver:
+        assert [driver.stdout.readline() for _ in range(2)] == [b"ok\n"] * 2
+        saved = {file: file.read_bytes() for file in run.folder.glob("a.*")}
+        tell(driver, [say("label", "2"), "event"])
+        assert driver.stdout.readline() == b"ok\n"
+        for file, content in saved.items():
+            if fault == "deleted":
+                file.unlink()
+            elif fault == "put back":
+                file.write_bytes(content)
+        if fault == "moved":
+            run.folder = run.folder.rename(run.scratch / "moved")
+        tell(driver, [say("label", "x" * 300_000), "event"] if fault == "moved" else ["close"])
+        assert driver.stdout.readline().startswith(b"error")
+        driver.kill()
+    run.answers("go", ["seal"])
+    assert run.check().returncode == 2

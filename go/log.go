@@ -129,7 +129,9 @@ var errPanic = errors.New("a panic interrupted its description")
 
 func (log *Log) abandon(why error) {
 	log.failure = fmt.Errorf("%s.cut lacks an event: %w", log.stem, why)
-	markIncomplete(log.stem + ".cut")
+	if !markIncomplete(log.stem + ".cut") {
+		log.file.spoil()
+	}
 }
 
 // Close ends the log. It fails if the log lacks an event.
@@ -141,6 +143,9 @@ func (log *Log) Close() error {
 	}
 	log.closed = true
 	defer log.file.release()
+	if log.failure == nil && log.file.isLost() {
+		log.abandon(errors.New("its files were deleted or replaced"))
+	}
 	if log.failure != nil {
 		return log.failure
 	}

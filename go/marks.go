@@ -34,11 +34,9 @@ func exists(path string) bool {
 	return err == nil
 }
 
-func markIncomplete(log string) {
+func markIncomplete(log string) bool {
 	mark := strings.TrimSuffix(log, filepath.Ext(log)) + lacksAnEvent
-	if !makeMark(mark, log) && !exists(mark) {
-		_ = os.Rename(log, mark) // That needs no room at all.
-	}
+	return makeMark(mark, log) || exists(mark) || os.Rename(log, mark) == nil // That needs no room at all.
 }
 
 // markUnstarted has the run rejected, since no process can have such a name.

@@ -161,13 +161,31 @@ func (t *tapedLog) appendAlone(p part, flags byte) error {
 			return err
 		}
 		t.block.clear()
-		return t.dropTape()
+		if err = t.dropTape(); err != nil || flags == flagEnd {
+			return err
+		}
+		return t.startTape(file)
 	})
 }
 
 func (t *tapedLog) dropTape() error {
 	t.release()
 	return removeTape(t.path)
+}
+
+// isLost says whether its files were deleted or put back. One who takes the log over adds to the tape.
+func (t *tapedLog) isLost() bool {
+	info, err := os.Stat(t.path)
+	isChanged := err != nil || info.Size() != t.inFile.size || !exists(t.path+".tape")
+	size, _ := t.tape.Seek(0, io.SeekEnd)
+	return err != nil || size < t.tapeSize || size == t.tapeSize && isChanged
+}
+
+// spoil gets the run rejected though its folder is out of reach.
+func (t *tapedLog) spoil() {
+	if t.tape != nil {
+		_, _ = t.tape.Write(make([]byte, tapeHeaderSize))
+	}
 }
 
 // end leaves alone a log that another has sealed or resumed.

@@ -20,6 +20,7 @@ Seven entries in [bugs](bugs) have that cause, beginning with [the folder that w
 - **Taking a tape appends a byte.** The system orders that with the writer's appends, so one look at the size tells a writer whether its event came in time. An event takes no lock.
 - **A record has its length twice, and brackets.** Otherwise one flipped bit would make the rest look torn, and the taking byte could complete a torn record.
 - **The lock is on the log.** A `.lock` file would need an inode, and the rights of whichever user made it. The price is that a program loses the lock when it closes the log anywhere, so each library closes it only under a mutex.
+- **An open log always has a tape.** It was first started only for an event. An independent test then renamed the folder, or dropped its rights: the event failed, no mark could be left, and the log looked whole. Now such a writer spoils its tape. The same test showed that closing passed over files that were deleted or put back, which now marks the log (`test_a_writer_that_loses_its_files_has_its_run_rejected`).
 - **An old tape rejects the run.** Reading the longer log instead was built, and passed the same tests. The rule that was kept admits only what a kill can leave, and needs no walk of the file.
 - **A JSON line that looks torn may still be under way.** Before cutting it off, a sealer writes its last byte again, which waits for the other write, and looks at the size.
 
@@ -34,7 +35,7 @@ Microseconds for an event, timed alternately three times on four cores of a mach
 | Go | 0.8, 0.8, 1.0 | 2.7, 3.1, 5.4 | 3.5, 3.5, 5.2 | 5.9, 8.3, 8.9 |
 | Rust | 0.4, 0.5, 0.5 | 1.7, 2.3, 3.1 | 2.0, 2.4, 2.5 | 4.0, 4.7, 5.3 |
 
-A log needs a spare descriptor and inode at its first event and at each flush, and gets its run rejected without them. A tape that a copy has cut short can no longer be told from one whose writer was killed.
+A log needs a spare descriptor and inode at each flush, and gets its run rejected without them. A tape that a copy has cut short can no longer be told from one whose writer was killed.
 
 ## The test
 

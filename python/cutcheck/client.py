@@ -33,6 +33,7 @@ _SOCKET_TIMEOUT_SECONDS = _WAIT_SECONDS + 15  # For a first attempt. Behind a lo
 _SILENCE_SECONDS = 3
 _MOST_SILENCE_SECONDS = 20
 _SHUNNED_SECONDS = 60
+_MOST_NAME_CHARS = 300  # More than is legal, and few enough for any gateway.
 _SECONDS_TO_TELL = 60  # The upload before it may have waited for the cluster already.
 _UPLOAD_WAITS = (1, 2, 4, 8, 16, 32)  # The seconds for which an upload will wait at the first node that it asks, and at the next ones.
 _FORMS = re.compile(r"(?i)(?<=.)(\.(tar|tgz|tzst|zip)(\..*)?|[._-](bak|backup|old|orig|copy))+$")
@@ -110,9 +111,9 @@ class Client:
             if batch is None:
                 raise
             if isinstance(failure, ClusterError) and failure._by_a_node and failure.status < 500:  # A node tells the batch itself.
-                is_rejected = "rejected" in failure.problem
+                is_rejected = _is_a_rejection(failure)
             else:
-                is_rejected = self._tell_batch(_url("runs", run, suite=suite, batch=batch, origin=origin))
+                is_rejected = self._tell_batch(_url("runs", str(run)[:_MOST_NAME_CHARS], suite=suite, batch=batch, origin=origin))
             if wait or not is_rejected:
                 raise
             self._unstored[run] = failure
@@ -238,7 +239,7 @@ class Client:
         try:
             self._exchange("PUT", url, b"These logs could not be packed.\n", "application/x-tar", seconds=_SECONDS_TO_TELL)
         except (ClusterError, TimeoutError) as answer:
-            return isinstance(answer, ClusterError) and "rejected" in answer.problem
+            return isinstance(answer, ClusterError) and _is_a_rejection(answer)
         return False
 
     def _store_suite(self, method, toml, *path):
@@ -348,6 +349,11 @@ class Client:
         return request
 
 
+def _is_a_rejection(answer: ClusterError) -> bool:
+    """Whether it is about this run alone, as for its name or its tags, and its batch has heard of it."""
+    return "rejected" in answer.problem or answer._by_a_node and answer.status in (http.HTTPStatus.BAD_REQUEST, http.HTTPStatus.CONFLICT)
+
+
 def _origin(logs: Path) -> str:
     """Where the run comes from, as `cutcheck submit` says it."""
     real = Path(os.path.realpath(logs))
@@ -432,7 +438,7 @@ class _Watchdog(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
 
 
 def _url(*segments, **parameters):
-    path = "/".join(urllib.parse.quote(segment, safe="") for segment in segments)
+    path = "/".join(urllib.parse.quote(str(segment), safe="", errors="replace") for segment in segments)
     query = urllib.parse.urlencode({k: v for k, v in parameters.items() if v is not None}, doseq=True)
     return f"/v1/{path}?{query}" if query else f"/v1/{path}"
 

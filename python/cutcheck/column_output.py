@@ -116,6 +116,11 @@ class ColumnOutput:
             with self._owned() as file:
                 self._empty_the_tape(file)
 
+    def spoil(self) -> None:
+        """Gets the run rejected though its folder is out of reach."""
+        if self._tape:
+            self._tape.write(bytes(16))
+
     def close(self) -> None:
         self.closed = True
         self._drop_tape()
@@ -124,6 +129,8 @@ class ColumnOutput:
     def _owned(self) -> Iterator[BinaryIO]:
         """The locked file, if the log is as this object has left it. It is not kept open, so that a log takes just one descriptor."""
         with log_lock.changing(self.path) as file:
+            if not file.writable():
+                raise PermissionError(f"{self.path} may no longer be written")
             if self._tape and not self.is_behind():
                 if not tape_of(self.path).exists() or file.seek(0, os.SEEK_END) != self._in_file.size:
                     raise OSError(f"{self.path} was changed while it was being written")
@@ -134,11 +141,14 @@ class ColumnOutput:
 
     def _start_tape(self) -> io.FileIO:
         with self._owned() as file:
-            opening, after = next_block(self._in_file, OPEN, 0, NOTHING)
-            empty, self._on_tape = next_block(after, 0, 0, NOTHING)
-            created = self._create_tape(record_of(opening) + record_of(empty))
-            self._append(file, OPEN, 0, NOTHING)
-            return created
+            return self._open_tape(file)
+
+    def _open_tape(self, file: BinaryIO) -> io.FileIO:
+        opening, after = next_block(self._in_file, OPEN, 0, NOTHING)
+        empty, self._on_tape = next_block(after, 0, 0, NOTHING)
+        created = self._create_tape(record_of(opening) + record_of(empty))
+        self._append(file, OPEN, 0, NOTHING)
+        return created
 
     def _append_alone(self, flags: int, events: int, columns: bytes) -> None:
         """Moves the tape's events to the file, and adds a block after them."""
@@ -147,6 +157,8 @@ class ColumnOutput:
             self._create_tape(b"")
             self._append(file, flags, events, columns)
             self._remove_tape()
+            if flags != END:
+                self._open_tape(file)
 
     def _empty_the_tape(self, file: BinaryIO) -> None:
         if self._tape:

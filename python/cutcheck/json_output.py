@@ -51,13 +51,21 @@ class JsonOutput:
 
     def end(self, events: int) -> bool:
         """Returns False, and does nothing, if another has written to the log."""
-        if self.path.stat().st_size != self.size:
+        found = self.path.stat()
+        if found.st_size < self.size or not os.path.samestat(found, os.fstat(self._file.fileno())):
+            raise OSError(f"{self.path} was replaced while it was being written")
+        if found.st_size != self.size:
             return False
         self.write({"end": events})
         return True
 
     def flush(self) -> None:
         """No line waits."""
+
+    def spoil(self) -> None:
+        """Gets the run rejected though its folder is out of reach."""
+        if not self.closed:
+            self._file.write(b"this log lacks an event\n")
 
     def close(self) -> None:
         with log_lock.mutex_of(self.path):

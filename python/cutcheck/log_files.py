@@ -30,7 +30,7 @@ def _make_mark(mark: Path, log: Path) -> None:
 
 
 def mark_incomplete(log):
-    """Leaves a file beside the log, which stops its run from being sealed, and for which cutcheck rejects it."""
+    """Leaves a file beside the log, which stops its run from being sealed, and for which cutcheck rejects it. Returns whether it could."""
     mark = log.with_name(log.stem + _MARK)
     try:
         _make_mark(mark, log)
@@ -38,6 +38,7 @@ def mark_incomplete(log):
         with contextlib.suppress(OSError):  # The caller is about to raise in any case.
             if not os.path.lexists(mark):
                 log.rename(mark)  # That needs no room at all.
+    return os.path.lexists(mark)
 
 
 def mark_pending(log: Path) -> Path:

@@ -273,7 +273,14 @@ class ProcessLog:
             if self._failure:
                 raise OSError(f"{self._path} lacks an event") from self._failure
             require_complete(self._path)
-            if not (self._file.closed or self._ended) and self._file.end(self._events) and not self._run_has_ended:
+            try:
+                has_ended = not (self._file.closed or self._ended) and self._file.end(self._events)
+            except PermissionError:  # Its events are still there.
+                raise
+            except OSError as failure:
+                self._abandon(failure)
+                raise
+            if has_ended and not self._run_has_ended:
                 seal_if_all_ended(self._path.parent)
 
     def __enter__(self):
@@ -298,7 +305,9 @@ class ProcessLog:
         with self._lock:
             if not (self._failure or self._file.closed and self._run_has_ended):
                 self._failure = failure
-                mark_incomplete(self._path)
+                if not mark_incomplete(self._path):
+                    with contextlib.suppress(OSError):  # The caller is about to raise in any case.
+                        self._file.spoil()
 
     def _catch_up(self, reopen=False):
         """Takes in what an earlier life of the process, or a copy of this object, has written."""

@@ -116,6 +116,9 @@ def test_a_night_goes_on_past_runs_that_are_rejected_at_once(nodes, tmp_path):
             client.upload(name, tmp_path / name, suite="s", batch="night", wait=False)
         with pytest.raises(raised):
             client.report(name, "s")
+    for name in "loss=10%", "caf\udce9", "x" * 9000:
+        with pytest.warns(UserWarning, match="is rejected"):
+            client.upload(name, tmp_path / "sound", suite="s", batch="night", wait=False)
     for name in "gzipped", "sound":
         client.upload(name, tmp_path / name, suite="s", batch="night", wait=False)
     assert "b.cut.gz" in client.report("gzipped", "s")["warnings"][0]

@@ -117,13 +117,18 @@ impl Log {
             describe(&mut self.event);
             write(&mut self.event, &mut self.file)
         });
+        if written.is_ok() {
+            std::mem::forget(unwritten);
+        } else {
+            drop(unwritten);
+            self.spoil_unless_marked();
+        }
         written.map_err(|why| {
             io::Error::new(
                 why.kind(),
                 format!("{}.cut lacks an event: {why}", self.stem.display()),
             )
         })?;
-        std::mem::forget(unwritten);
         self.is_open = true;
         Ok(())
     }
@@ -132,7 +137,18 @@ impl Log {
     pub fn close(mut self) -> io::Result<()> {
         self.require_complete()?;
         self.is_open = false;
+        if self.file.is_lost() {
+            drop(Unwritten(&self.stem));
+            self.spoil_unless_marked();
+            return self.require_complete();
+        }
         self.file.end(&mut self.event.block)
+    }
+
+    fn spoil_unless_marked(&mut self) {
+        if !marks::exists(&with_ending(&self.stem, LACKS_AN_EVENT)) {
+            self.file.spoil();
+        }
     }
 
     fn require_complete(&self) -> io::Result<()> {

@@ -55,7 +55,12 @@ impl Tape {
         Ok(self.file.seek(SeekFrom::End(0))? == self.size)
     }
 
-    /// The same, after which a forked copy can add nothing unnoticed.
+    /// Its size now, against what this writer has given it.
+    pub fn growth(&mut self) -> io::Result<std::cmp::Ordering> {
+        Ok(self.file.seek(SeekFrom::End(0))?.cmp(&self.size))
+    }
+
+    /// The same as `is_own`, after which a forked copy can add nothing unnoticed.
     pub fn take_if_own(&mut self) -> io::Result<bool> {
         if self.is_own()? {
             self.append(&[TAKEN])?;

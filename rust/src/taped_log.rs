@@ -166,6 +166,22 @@ impl TapedLog {
             .map(drop)
     }
 
+    /// Whether its files were deleted or put back. One who takes the log over adds to the tape.
+    pub fn is_lost(&mut self) -> bool {
+        let size = match self.path.metadata() {
+            Ok(found) => found.len(),
+            Err(_) => return true,
+        };
+        let is_changed = !self.is_as_left(size);
+        let growth = self.tape.as_mut().and_then(|tape| tape.growth().ok());
+        growth.map_or(false, |it| it.is_lt() || it.is_eq() && is_changed)
+    }
+
+    /// Gets the run rejected though its folder is out of reach.
+    pub fn spoil(&mut self) {
+        let _ = self.tape.as_mut().map(|tape| tape.append(&[0; 16]));
+    }
+
     /// Leaves alone a log that another has taken over.
     pub fn end(&mut self, block: &mut OpenBlock) -> io::Result<()> {
         self.append_alone(block, Part::NoEvent, END).map(drop)
@@ -220,7 +236,11 @@ impl TapedLog {
             Tape::create(&log.path, log.in_file.size, &[])?;
             log.append(file, block, part, flags)?;
             block.clear();
-            tape::remove(&log.path)
+            tape::remove(&log.path)?;
+            if flags == END {
+                return Ok(());
+            }
+            log.start_tape(file, block)
         })
     }
 

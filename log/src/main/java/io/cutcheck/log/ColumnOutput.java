@@ -146,6 +146,18 @@ final class ColumnOutput implements LogOutput {
   }
 
   @Override
+  public boolean isLost() throws IOException {
+    return log.isLost();
+  }
+
+  @Override
+  public void spoil() throws IOException {
+    if (log != null) {
+      log.spoil();
+    }
+  }
+
+  @Override
   public void writeEnd(long events) throws IOException {
     log.end();
   }

@@ -118,6 +118,16 @@ final class JsonOutput implements LogOutput {
   }
 
   @Override
+  public boolean isLost() throws IOException {
+    return file.length() < length;
+  }
+
+  @Override
+  public void spoil() throws IOException {
+    out.write("this log lacks an event\n".getBytes(UTF_8));
+  }
+
+  @Override
   public void writeEnd(long events) throws IOException {
     if (file.length() <= length) {
       append(Map.of("end", events));

@@ -115,7 +115,16 @@ final class LogAppender {
         IncompleteMark.leave(path);
       } catch (IOException e) {
         why.addSuppressed(e);
+        spoil(why);
       }
+    }
+  }
+
+  private void spoil(Throwable why) {
+    try {
+      out.spoil();
+    } catch (IOException e) {
+      why.addSuppressed(e);
     }
   }
 
@@ -144,8 +153,14 @@ final class LogAppender {
     try (out) {
       requireComplete();
       if (wasOpen) {
-        if (!Objects.equals(identity, identityAt(path))) {
-          throw new IllegalStateException(path + " was replaced while it was being written");
+        if (!Files.exists(path) || !Objects.equals(identity, identityAt(path)) || out.isLost()) {
+          var lost =
+              new IllegalStateException(
+                  path + " was replaced or deleted while it was being written");
+          closed = false;
+          abandon(lost);
+          closed = true;
+          throw lost;
         }
         out.writeEnd(events);
         if (!runHasEnded) {

@@ -22,6 +22,12 @@ interface LogOutput extends Closeable {
   /** Makes the log's own file hold all its events. */
   void flush() throws IOException;
 
+  /** Whether the files have less than this writer has written. */
+  boolean isLost() throws IOException;
+
+  /** Makes the log unreadable, through what is open already, since no mark can be left. */
+  void spoil() throws IOException;
+
   /** Does nothing to a log that another has resumed, which is for that one to end. */
   void writeEnd(long events) throws IOException;
 }

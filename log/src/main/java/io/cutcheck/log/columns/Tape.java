@@ -72,6 +72,16 @@ final class Tape implements Closeable {
     return file.length() == size;
   }
 
+  /** By how many bytes it is longer than this writer has made it. */
+  long growth() throws IOException {
+    return file.length() - size;
+  }
+
+  /** Writes what is no record. */
+  void spoil() throws IOException {
+    out.write(new byte[HEADER]);
+  }
+
   @Override
   public void close() throws IOException {
     try (file) {

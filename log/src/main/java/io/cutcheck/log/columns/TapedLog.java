@@ -104,6 +104,24 @@ public final class TapedLog implements Closeable {
     }
   }
 
+  /** Whether its files were deleted or put back. One who takes the log over adds to the tape. */
+  public boolean isLost() throws IOException {
+    long size = path.toFile().length();
+    if (tape == null) {
+      return size < inFile.bytes;
+    }
+    boolean isChanged = size != inFile.bytes || !Files.exists(Tape.beside(path));
+    long growth = tape.growth();
+    return growth < 0 || growth == 0 && isChanged;
+  }
+
+  /** Gets the run rejected though its folder is out of reach. */
+  public void spoil() throws IOException {
+    if (tape != null) {
+      tape.spoil();
+    }
+  }
+
   /** Ends the log, unless somebody has taken it over. */
   public void end() throws IOException {
     ifOwn(file -> appendAlone(file, BlockPart.NONE, BlockChain.END));
@@ -150,6 +168,9 @@ public final class TapedLog implements Closeable {
     append(file, part, flags);
     removeTape();
     encoder.block.clear();
+    if (flags != BlockChain.END) {
+      startTape(file);
+    }
   }
 
   private void emptyTheTape(RandomAccessFile file) throws IOException {
