@@ -1,34 +1,55 @@
 # Leads
 
-What tests and reviews have noticed, and nobody has yet shown or ruled out on the program. Worst first in each list.
+What tests and reviews have noticed, and nobody has yet shown or ruled out on the program. Some are limits that their authors have named. Worst first in each list.
 
 **Could lose data**
 
-None is open.
+- Deleted runs may return from a node that was away for longer than `--retention`.
+- A node that comes under a new id to a cluster that was once rebuilt by force looks through its store again, and may bring back an expired run.
+- A rebooted node with a full disk may delete its displaced copy before repair names it again. `RepairQueue.unnamed` forgets a missing third copy if its command is over 10 s late.
+- During the roll from 4.0, an older node may still move all of a run's copies to one machine. A newer node then keeps its spare copy, but its drain may not notice.
+- That a drain after a forced rebuild [waits for format level 4](bugs/drain-releases-forgotten-runs-after-a-backup-of-4.0.md) has no test, and was not run.
+- A node that runs through a restore may answer for successor packs from its sweep before it.
+- A restored backup that has an unvalidated run, later rejected and corrected, may stall the return of runs.
+- With two clusters on the disks, neither or both with runs, and no backup, `--force` takes the head's. The advice for [a second cluster](bugs/rebuild-brings-back-the-second-cluster.md) was not tried on five nodes.
+- After the second cluster was kept, all three holders of the archive were once the first one's nodes. A full stop just then may need `--force`.
 
 **Could pass falsely**
 
-None is open.
+- A suite's text reaches a worker over plain HTTP. Nobody has tried what a text that is changed on the way does.
+- A leftover writer may append to the new log of a folder that is used again.
+- Forked OpenTelemetry SDKs that count their spans by delta get no doubt.
+- A restore or a new founding during the roll from 4.0 may let a result count for other logs or questions: a leader of 4.0 compares no hashes, and a node of 4.0 names none.
+- A tape that a copy has cut short looks like a killed writer's. A folder with no log yet and no free inode gets no mark.
+- Python takes no lock between programs on Windows. The libraries are untested there, on macOS and on NFS.
+- `curl …/logs` without `stored=true` may get a stump behind an HTTP/1.0 gateway.
+- An issue that was closed by its absence is excused if a later shard of a night without a declared size has it.
+- A mute's rate with `--any-cause` seemed in 4.0 to include a resolved bug's failures. Nobody has looked since resolutions changed.
+- `GuessedPasses.changes` ignores maps.
+- `import jepsen` of `history.txt` skipped a named process in silence, by a reading of 4.0. Adds after a counter's last read get no doubt.
+- An anomaly of `rw-register` is missed if it needs both orders of two writes tried, or lies beyond the window. No test has over 10,000 transactions.
+- Nobody outside has tried `money.toml`, etcd's robustness reports, or imported runs on a cluster.
 
 **Others**
 
+- A broken `.cut` run that a restore has kept blocks its node's drain for good.
+- A drain never ends when its files lie in one zone, and the zone that was added later is full. It says only how many copies are left.
+- A late upload under an illegal name can give its batch a rejection after the same tar was stored.
+- A hook with a prefix gets its batch's commonest tags, those of foreign runs too.
 - Under the audit at full pace, [long searches pile up](audit-of-4.md#what-broke), and 78 had not ended 13 minutes after the load. It may be only overload.
 - A leader that answers calls while its own are dropped steps down only after two rounds of 5 s. On a crowded machine that once stopped acknowledgements for [10.6 s](promise-checks.md), where P87 says 10.
 - A keeper that is still starting answers "this node is no keeper". Python's refusal to seal names `b.jsonl` for `b.cut`. A digest counts a batch's doubt as one of its runs.
 - The recipe `duplicates_were_tried` has no simulator. Six Raft recipes and the three for isolation are judged only as groups.
 - `Owners.isTooSmall` and `TraceLoader` count a run's memory differently.
-- `Peers.awaitsAServer` counts departed nodes that are no keepers. `Drains.keepersAmong` would let a keeper go that is up as an ordinary node.
+- `Peers.awaitsAServer` counts departed nodes that are no keepers.
 - A long `for` is now cancelled at the end of its turn, and not suspended, so it may redo the bindings since its last checkpoint.
 - An abandoned restore's files are never removed. A replaced keeper that is given `--add-keeper` on purpose ignores it.
 - The alert on uploads ignores a call with many runs, which gets 200 though each of them fails.
 - All teams' writers share one allowance of memory.
-- Importing 20,000 spans of one millisecond did not end in 200 s.
 - `cluster rebuild` through a node that is too old for the format level tries for 90 s before it says so.
 - A killed `highest` seems to redo its finished searches.
-- Draining a node that is never ready may hang.
-- A node that the bucket begins to refuse raises the alert, but stays ready. A call with many runs that has too many entries gets 413 without asking larger nodes.
+- A call with many runs that has too many entries gets 413 without asking larger nodes.
 - After a holder with two damaged snapshots had restarted, `under_replicated` was once still 1 after 40 s.
-- After a restore, an expired run that is sent in another tar may get a rejection that nothing mends.
 - Under a load of 200, `scripts/test-image` failed on ZooKeeper's line "Unsuccessful handshake".
 
 ## Leads that did not show

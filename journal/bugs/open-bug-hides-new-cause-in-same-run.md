@@ -22,3 +22,7 @@ Two fixes were weighed, and neither was built. Both ask the question again witho
 - **One key for all of a run's causes** needs none of that. But each combination of known bugs is then new, a bug is new again when its neighbour is fixed, and the keys that nights and mutes have stored stop matching.
 
 Neither helps a default key, which is no expression that a query could exclude. The manual lists the limit, with the way round it.
+
+## Test
+
+`open-bugs/open-bug-hides-new-cause-in-same-run` is expected to fail.

@@ -1,13 +1,15 @@
 """Shared by the reproductions: scratch folder, logs, the command line, and real nodes on loopback.
 
-Ports come from $PORT_BASE (default: 9200) upwards, 10 to a node. Exit: 0 right, 1 the bug shows, 2 no set-up.
+Ports are the 200 from $PORT_BASE, 10 to a node. The default, 9200, lies below those of disk-faults and of FreePorts.
+Exit: 0 right, 1 the bug shows, 2 no set-up.
 """
-import io, json, os, random, signal, socket, subprocess, sys, tarfile, tempfile, time, urllib.error, urllib.request
+import io, json, os, signal, socket, subprocess, sys, tarfile, tempfile, time, traceback, urllib.error, urllib.request
 from pathlib import Path
 
 ENV = {"CUTCHECK_JAVA_OPTS": "-Xmx512m", **os.environ, "AWS_EC2_METADATA_DISABLED": "true"}
 LEASE = "[two_leases]\nquery = 'possibly count(p.lease for p in procs) >= 2'\n"
-started: list["Node"] = []
+EARLY = {"Prefer": "respond-async"}
+started: list[subprocess.Popen] = []
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -26,12 +28,15 @@ def cutcheck(*words, timeout=300, **more):
     return done
 
 
+def text_of(init, events):
+    return "".join(json.dumps(line) + "\n" for line in [{"init": init}, *events, {"end": len(events)}])
+
+
 def write_run(folder, logs):
     """logs: {process: (init, [event, ...])}. The run is sealed."""
     Path(folder).mkdir(parents=True)
-    for name, (init, events) in logs.items():
-        lines = [{"init": init}, *events, {"end": len(events)}]
-        Path(folder, name + ".jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    for name, log in logs.items():
+        Path(folder, name + ".jsonl").write_text(text_of(*log))
     return str(folder)
 
 
@@ -48,8 +53,8 @@ def http(method, url, body=None, timeout=60, headers={}):
         with OPENER.open(request, timeout=timeout) as answer:
             status, text = answer.status, answer.read()
     except urllib.error.HTTPError as error:
-        if not headers and (position := error.headers["Cutcheck-Position"]):
-            return http(method, url, body, timeout, {"Cutcheck-Sent-At": position})
+        if error.code == 428 and "Cutcheck-Sent-At" not in headers and (position := error.headers["Cutcheck-Position"]):
+            return http(method, url, body, timeout, {**headers, "Cutcheck-Sent-At": position})
         status, text = error.code, error.read()
     except OSError as error:
         return 0, str(error)
@@ -73,27 +78,27 @@ def free_block(size):
     raise NoSetup("no free ports")
 
 
+def spawn(name, *words):
+    """A node or a worker, which is killed when the case ends."""
+    with open(name + ".log", "a") as log:
+        started.append(subprocess.Popen([os.environ["CUTCHECK"], *map(str, words)], stdout=subprocess.DEVNULL, stderr=log, env=ENV))
+    return started[-1]
+
+
 class Node:
     def __init__(self, name, port, flags):
         self.name, self.url, self.process = name, f"http://127.0.0.1:{port}", None
         self.data = Path(name).absolute()
         self.words = ["node", "--data", self.data, "--id", name, "--host", "127.0.0.1", "--port", port, "--keeper-port", port + 1, "--cores", 1, *flags]
-        started.append(self)
 
-    def start(self, **env):
-        self.process = subprocess.Popen([os.environ["CUTCHECK"], *map(str, self.words)], stdout=subprocess.DEVNULL,
-                                        stderr=open(self.name + ".log", "a"), env={**ENV, **env})
+    def start(self):
+        self.process = spawn(self.name, *self.words)
 
     def ready(self, seconds=120):
         deadline = time.time() + seconds
         while http("GET", self.url + "/readyz", timeout=3)[0] != 200:
             need(time.time() < deadline and self.process.poll() is None, f"{self.name} is not ready: {Path(self.name + '.log').read_text()[-600:]}")
             time.sleep(0.2)
-
-    def kill(self):
-        if self.process:
-            self.process.kill()
-            self.process.wait()
 
 
 def cluster(size=1, *flags):
@@ -124,13 +129,15 @@ def main(case):
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
         with tempfile.TemporaryDirectory() as scratch:
             os.chdir(scratch)
+            ENV["XDG_STATE_HOME"] = f"{scratch}/state"
             try:
                 shows, finding = case()
             finally:
-                for node in started:
-                    node.kill()
-    except (NoSetup, OSError, subprocess.TimeoutExpired) as problem:
-        print(f"could not set the case up: {problem}")
+                for process in started:
+                    process.kill()
+                    process.wait()
+    except Exception:  # Uncaught, it would exit with 1, as if the bug had shown.
+        print(f"could not set the case up: {traceback.format_exc()}")
         sys.exit(2)
     print(("BUG: " if shows else "OK: ") + finding)
     sys.exit(1 if shows else 0)
@@ -143,15 +150,14 @@ def until(probe, seconds, pause=0.25):
     return found
 
 
-def night(name, good, bad=0, label="take"):
-    return [lease_run(f"{name}/{name}-{n}", n < bad, label=label) for n in range(good + bad)]
-
-
-def tar(folder):
+def tar(logs):
+    """logs: {path: (init, [event, ...])}"""
     out = io.BytesIO()
     with tarfile.open(fileobj=out, mode="w") as archive:
-        for file in sorted(Path(folder).iterdir()):
-            archive.add(file, file.name)
+        for path, log in logs.items():
+            data, entry = text_of(*log).encode(), tarfile.TarInfo(path + ".jsonl")
+            entry.size = len(data)
+            archive.addfile(entry, io.BytesIO(data))
     return out.getvalue()
 
 
@@ -166,52 +172,24 @@ def gate(node, batch, runs, *options):
     return done.returncode
 
 
-def insist(node, method, path, body=None, seconds=60):
+def insist(node, method, path, body=None, seconds=60, **more):
     """Repeats the call while there is no answer, or 503."""
     end = time.time() + seconds
-    while (answer := http(method, node.url + path, body))[0] in (0, 503) and time.time() < end:
+    while (answer := http(method, node.url + path, body, **more))[0] in (0, 503) and time.time() < end:
         time.sleep(0.5)
     return answer
 
 
-def expect(statuses, node, method, path, body=None):
-    status, answer = insist(node, method, path, body)
+def expect(statuses, node, method, path, body=None, **more):
+    status, answer = insist(node, method, path, body, **more)
     need(status in statuses, f"{method} {path}: {status} {str(answer)[:300]}")
     return answer
 
 
-def is_ready(node):
-    return http("GET", node.url + "/readyz", timeout=3)[0] == 200
-
-
-def has_started(node):
-    status, answer = http("GET", node.url + "/readyz", timeout=3)
-    return status == 200 or "rebuild" in str(answer)
-
-
-def rebuild(node, *options):
-    done = cutcheck("cluster", "rebuild", "--server", node.url, *options)
-    print(f"rebuild {' '.join(map(str, options))}: exit {done.returncode}: {done.said[:400]}", flush=True)
-    return done.returncode
-
-
-RESIDUE = "(sum(p.balance for p in procs) % 1000000007)"
-ENDLESS = f"[endless]\nquery = 'possibly {RESIDUE} * {RESIDUE} % 4 == 3'\nbudget = 100000000000000\n"
-
-
-def huge_lattice(folder):
-    rng = random.Random(1)
-    return write_run(folder, {f"n{n}": ({"balance": 0}, [{"set": {"balance": rng.randrange(10**9)}} for _ in range(50)]) for n in range(10)})
-
-
-def as_version_3_0(action):
-    """Runs the action with that release, which is built from the repository's history."""
+def launcher_of(commit):
+    """That release, which is built from the repository's history, as for the upgrade's tests."""
     sys.path.append(str(Path(__file__).resolve().parents[2] / "upgrade"))
-    from lab import has_history, launcher_of
+    import lab
 
-    need(has_history("a69feb80"), "this clone lacks version 3.0")
-    current, os.environ["CUTCHECK"] = os.environ["CUTCHECK"], str(launcher_of("a69feb80"))
-    try:
-        return action()
-    finally:
-        os.environ["CUTCHECK"] = current
+    need(lab.has_history(commit), f"this clone lacks the commit {commit}")
+    return str(lab.launcher_of(commit))
