@@ -2,7 +2,7 @@
 
 **Open.** **Found by** [an earlier test of the engine](../wrong-verdicts.md), and shown again by an independent test of known limits.
 
-**How it showed.** On 4,096 processes of 30 events and a heap of 768 MiB, a search with 16 threads ran out of memory in 2 of 2 tries, and with four in 1 of 4. With one thread it is `incomplete` (Q137, P24).
+**How it showed.** On 4,096 processes of 30 events and a heap of 768 MiB, a search with 16 threads ran out of memory in 2 of 2 tries (and still does in 4.1), and with four in 1 of 4. With one thread it is `incomplete` (Q137, P24).
 
 **Cause.** By reading: a unit of `LevelSearch` is never smaller than a chunk of up to 64 cuts. Each has 4,096 successors of 4,096 processes, every thread holds such an outcome, and nothing counts those bytes.
 
