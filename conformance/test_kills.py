@@ -148,7 +148,7 @@ def test_a_damaged_log_or_tape_is_refused_and_kept(run, language, killed):
         return data[:at] + bytes([data[at] ^ 1]) + data[at + 1:]
 
     stale = tape[:8] + bytes(8)
-    damages = [(whole, stale), (log[:21], tape), (flipped(log, 20), tape), (log, tape[:40]), (log, tape[:12])]
+    damages = [(log + b"\x20\0\0\0" + bytes(36), tape), (whole, stale), (log[:21], tape), (flipped(log, 20), tape), (log, tape[:40]), (log, tape[:12])]
     # The header, and then each part of the first event's record.
     for damaged in damages + [(log, flipped(tape, at)) for at in (0, 8, 11, 54, 56, 60, 64, 70, len(tape) - 1)]:
         leave(run, *damaged)

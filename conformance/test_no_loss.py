@@ -24,8 +24,8 @@ class Story:
     def __init__(self, run, languages, rng, has_faults):
         self.run, self.languages, self.rng, self.has_faults = run, languages, rng, has_faults
         self.copy = run.folder.with_name(run.folder.name + "-copy")
-        self.deletes = rng.random() < 0.7
-        self.copy_may_be_stale = has_faults or not self.deletes
+        self.deletes = rng.random() < 0.5
+        self.copy_may_be_stale = has_faults
         self.writers = {}
         self.labels = (f"e{n}" for n in itertools.count())
         self.returned = set()
@@ -44,6 +44,8 @@ class Story:
         finally:
             self.kill()
         self.gather()
+        if (self.copy / "a.cut.tape").exists() and not (self.run.folder / "a.cut.tape").exists():
+            self.copy_may_be_stale = True
         for folder in self.run.folder, self.copy:
             if self.rng.random() < 0.5 or (folder / "manifest.json").exists():  # That may be from an earlier life.
                 self.seal(folder)
