@@ -43,7 +43,6 @@ public final class StoreReturns {
   public record Owed(String holder) implements Query<Long> {
     @Override
     public Long read(Rows rows) {
-
       return stage(rows, holder).orElse(Stage.UNDER_WAY) == Stage.UNDER_WAY
           ? RebuildDoubt.raisedAt(rows)
           : 0;
