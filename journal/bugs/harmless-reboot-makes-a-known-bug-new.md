@@ -14,7 +14,7 @@ Any labelled event without a message, between two deciding events, went into the
 
 ## Fix
 
-It does so only if it changes something that the question reads. On a third process, which the question does not read, it may instead change what that process changed in leading the others on. Without that exception, a restart that forgets a vote would pass as any other cause of two leaders.
+It does so only if it changes something that the question reads. Or it may change what its process changes in the events that lead to the failure. Questions read the effect and not the guard, so without that a restart that forgets a guard or a vote would pass as another bug. An independent test showed that of the first form of this fix, which had the exception only for a third process.
 
 ## Test
 

@@ -177,15 +177,15 @@ final class ReasonFinder {
   }
 
   /**
-   * Whether the event changes what the question reads or, on a third process, what that has changed
-   * in leading the others on, as a restart does that forgets a vote.
+   * Whether the event changes what the question reads, or what its process changes in the events
+   * that decide or lead on to those, as a restart does that forgets a guard or a vote.
    */
   private boolean matters(int event, SortedSet<Integer> sources) {
     Set<String> changed = search.namesChangedBy(event);
     int process = trace.events().processOf(event);
     return Stream.concat(
             query.predicate().descendants().flatMap(ReasonFinder::namesReadBy),
-            sources.stream()
+            Stream.concat(sources.stream(), facts.events().stream())
                 .filter(it -> trace.events().processOf(it) == process && !search.isSolitary(it))
                 .flatMap(it -> search.namesChangedBy(it).stream()))
         .anyMatch(changed::contains);

@@ -60,8 +60,8 @@ class CauseKeysTest {
   private static String twoTickets(String between) {
     String booth =
         """
-        {"init":{"boots":1,"open":1}}
-        {"label":"issue","send":[{"id":"a","to":"door","data":{"kind":"ticket"}}]}
+        {"init":{"boots":1,"open":1,"waiting":false}}
+        {"label":"issue","set":{"waiting":true},"send":[{"id":"a","to":"door","data":{"kind":"ticket"}}]}
         %s
         {"label":"issue","send":[{"id":"b","to":"door","data":{"kind":"ticket"}}]}
         """;
@@ -78,6 +78,12 @@ class CauseKeysTest {
         .isEqualTo(twoTickets(""));
     assertThat(twoTickets("{\"label\":\"reboot\",\"set\":{\"open\":0}}"))
         .endsWith(", after \"reboot\"");
+  }
+
+  @Test
+  void orWhatItsProcessChangesInADecidingEvent() {
+    assertThat(twoTickets("{\"label\":\"restart\",\"set\":{\"waiting\":false}}"))
+        .endsWith(", after \"restart\"");
   }
 
   private static String twoLeaders(String change) {

@@ -77,6 +77,16 @@ class ResolutionsTest {
   }
 
   @Test
+  void norUnderAMuteForAnotherLineThatCameWhileItWasUnderWay() throws Exception {
+    team.gate(MAIN, 10);
+    team.gate(RELEASE, 10, 3);
+    team.resolve(0, "main");
+    String night = team.batch(MAIN, 10, 3);
+    team.mute(0, false);
+    assertThat(List.of(played.gate(night, MAIN), played.gate(night, MAIN))).containsOnly(1);
+  }
+
+  @Test
   void theLastNightKeepsItsAnswerOnlyForTheRunsThatItHad() throws Exception {
     team.gate(MAIN, 10, 3);
     team.gate(MAIN, 10, 3);

@@ -1,6 +1,7 @@
 package io.cutcheck.cluster.gate.history;
 
 import io.cutcheck.cluster.catalog.call.Setting;
+import io.cutcheck.cluster.catalog.gate.Bug;
 import io.cutcheck.cluster.catalog.gate.IssueRow;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.Issue;
@@ -66,14 +67,20 @@ public final class KnownIssues {
     return Optional.ofNullable(rows.get(id)).map(row -> row.mute().value());
   }
 
-  /** The block that has muted its issue, or zero if that is not muted. */
-  long mutedAt(Fingerprint print) {
-    return issueOf(print)
+  /** The block that has muted its issue at a rate which that line has had of it, or zero. */
+  long mutedAt(Bug bug, String line) {
+    return issueOf(LineBugs.fingerprint(bug))
         .map(this::shownAs)
         .map(rows::get)
-        .filter(row -> row.mute().value() != null)
+        .filter(row -> row.mute().value() instanceof IssueRow.Mute it && hasRate(it, bug, line))
         .map(row -> row.mute().at())
         .orElse(0L);
+  }
+
+  private static boolean hasRate(IssueRow.Mute mute, Bug bug, String line) {
+    return mute.failures().stream()
+        .filter(it -> it.line() != null && it.line().equals(line))
+        .anyMatch(it -> mute.anyCause() ? it.bug().hasQuestionOf(bug) : it.bug().equals(bug));
   }
 
   /** While an issue is merged, only the other's mute counts. */

@@ -51,9 +51,11 @@ public final class LineBugs {
 
   private final NightRates own;
   private final KnownIssues known;
+  private final String name;
 
   public LineBugs(RecordedLine line, KnownIssues known) {
     this.known = known;
+    name = line.name();
     own = line.own() == null ? null : new NightRates(line.own());
     NavigableMap<Long, List<Resolution>> byNight =
         line.resolutions().stream()
@@ -184,7 +186,7 @@ public final class LineBugs {
       return state(bug) == State.RESOLVED || own == null || !own.hasExcused(bug, tonight);
     }
     return state(bug) == State.RESOLVED
-        && known.mutedAt(fingerprint(bug)) <= toldSince.getOrDefault(bug, Long.MAX_VALUE);
+        && known.mutedAt(bug, name) <= toldSince.getOrDefault(bug, Long.MAX_VALUE);
   }
 
   /** Whether it was open until it was resolved, and this night is the first to bear that out. */
