@@ -24,3 +24,6 @@ The price is that a night which was under way at the resolution does not reopen 
 
 `GatePropertiesTest` needs no model. It found a fault in the first form of this fix: a night that had failed on a return counted as having reported it, so its own repetition passed under another issue's mute of any cause.
 Now only a later mute of that very issue lets the repetition pass.
+
+An independent test found that a mute for another line, made while the night was under way, counted as such a later mute. It must now have this line's own rate.
+[Old runs in a new batch](bugs/old-runs-in-a-new-batch-undo-a-resolution.md) still reopen a bug.
