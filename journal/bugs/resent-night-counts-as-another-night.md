@@ -14,7 +14,7 @@ Nothing told the same logs from another attempt.
 
 ## Fix
 
-A night has a hash of its logs. Where nights of one name follow each other, one with the same logs tells nothing of the questions that were decided before.
+A night has a hash of its logs. Where nights of one name follow each other, one with the same logs tells nothing of the questions that were decided before. An independent test found that the repeat's own gate still counted it, and announced the issue as gone. That gate now reads it as later ones do.
 
 ## Test
 

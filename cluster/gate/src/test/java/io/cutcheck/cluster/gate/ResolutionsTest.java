@@ -171,6 +171,16 @@ class ResolutionsTest {
   }
 
   @Test
+  void norDoTheySayThatOneIsGone() throws Exception {
+    team.gate(MAIN, 10, 6);
+    played.gate(team.withLogs(team.send("n", MAIN, 10, 10), "seed"), MAIN);
+    played.delete("n");
+    played.gate(team.withLogs(team.send("n", MAIN, 10, 10), "seed"), MAIN);
+    assertThat(played.digest("n").issues()).isEmpty();
+    assertThat(played.digest("n").dormant()).hasSize(1);
+  }
+
+  @Test
   void whatVersionFourHasStoredKeepsItsMeaning() throws Exception {
     team.gate(MAIN, 40, 10);
     team.gate(MAIN, 40, 10, 10);

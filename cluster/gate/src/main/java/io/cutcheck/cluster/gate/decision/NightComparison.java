@@ -103,8 +103,9 @@ public final class NightComparison {
     variants = sorter.sort(tonight.runs());
     Night night = tonight.reportedWhole(sorter::issueOf);
     nights.add(new NightCounts(night, counts));
-    rates = new NightRates(night);
-    closed = lineName == null ? Set.of() : Set.copyOf(bugs.closedBy(night));
+    Night counted = line.asCounted(night);
+    rates = new NightRates(counted);
+    closed = lineName == null ? Set.of() : Set.copyOf(bugs.closedBy(counted));
     this.mutes = mutes;
     sorter.shown().forEach((id, prints) -> issues.put(id, new IssueNights(prints, nights)));
   }

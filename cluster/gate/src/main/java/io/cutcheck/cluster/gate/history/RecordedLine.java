@@ -88,6 +88,11 @@ public record RecordedLine(
     return all;
   }
 
+  /** The next night, as later gates will read it. */
+  public Night asCounted(Night next) {
+    return withoutRepeats(Stream.concat(nights.stream(), Stream.of(next)).toList()).getLast();
+  }
+
   /** What is to be stored with the next night. */
   List<MuteOnLine> unstoredMutes(Night next, KnownIssues known) {
     var bugs = new LineBugs(this, known);
