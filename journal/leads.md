@@ -8,7 +8,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A node that comes under a new id to a cluster that was once rebuilt by force looks through its store again, and may bring back an expired run.
 - A rebooted node with a full disk may delete its displaced copy before repair names it again. `RepairQueue.unnamed` forgets a missing third copy if its command is over 10 s late.
 - During the roll from 4.0, an older node may still move all of a run's copies to one machine. A newer node then keeps its spare copy, but its drain may not notice.
-- That a drain after a forced rebuild [waits for format level 4](bugs/drain-releases-forgotten-runs-after-a-backup-of-4.0.md) has no test, and was not run.
+- That a drain after a forced rebuild [waits for format level 4](bugs/drain-releases-forgotten-runs-after-a-backup-of-4.0.md) has only a unit test, and was not run on real nodes.
 - A node that runs through a restore may answer for successor packs from its sweep before it.
 - A restored backup that has an unvalidated run, later rejected and corrected, may stall the return of runs.
 - With two clusters on the disks, neither or both with runs, and no backup, `--force` takes the head's. The advice for [a second cluster](bugs/rebuild-brings-back-the-second-cluster.md) was not tried on five nodes.
@@ -20,6 +20,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - A leftover writer may append to the new log of a folder that is used again.
 - Forked OpenTelemetry SDKs that count their spans by delta get no doubt.
 - A restore or a new founding during the roll from 4.0 may let a result count for other logs or questions: a leader of 4.0 compares no hashes, and a node of 4.0 names none.
+- Nobody has tried to break the last fixes of the libraries, for [files that change under a living writer](bugs/close-seals-a-log-that-was-put-back.md).
 - A tape that a copy has cut short looks like a killed writer's. A folder with no log yet and no free inode gets no mark.
 - Python takes no lock between programs on Windows. The libraries are untested there, on macOS and on NFS.
 - `curl …/logs` without `stored=true` may get a stump behind an HTTP/1.0 gateway.
@@ -34,6 +35,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 - A broken `.cut` run that a restore has kept blocks its node's drain for good.
 - A drain never ends when its files lie in one zone, and the zone that was added later is full. It says only how many copies are left.
+- A leader's put to the bucket that lands, and whose answer is lost, still stalls the cluster.
 - A late upload under an illegal name can give its batch a rejection after the same tar was stored.
 - A hook with a prefix gets its batch's commonest tags, those of foreign runs too.
 - Under the audit at full pace, [long searches pile up](audit-of-4.md#what-broke), and 78 had not ended 13 minutes after the load. It may be only overload.

@@ -5,7 +5,7 @@ Some rest on a race or on time, so one that passes does not fail the build. A bu
 an ordinary test, and its folder goes.
 
 CI runs these beside other fault tests, so together they may take six minutes, on two cores. Those in HEAVY
-need a large load or starve a node. They run only with CUTCHECK_HEAVY_BUGS=1, best on an idle machine.
+need a large load, a starved node or Kubernetes. They run only with CUTCHECK_HEAVY_BUGS=1, best on an idle machine.
 """
 
 import contextlib
@@ -20,6 +20,8 @@ HERE = Path(__file__).resolve().parent
 BUGS = sorted(script.parent.name for script in HERE.glob("*/reproduce"))
 HEAVY = {
     "cancelling-a-busy-night-takes-over-a-minute",
+    "chart-cannot-mend-an-unready-cluster",
+    "definitely-search-of-4096-processes-fills-the-heap",
     "new-leader-stalls-the-backlog",
     "shared-runs-verdicts-shut-out-all-writes",
     "starved-zookeeper-leader-stalls-the-cluster",

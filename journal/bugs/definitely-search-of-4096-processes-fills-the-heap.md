@@ -8,6 +8,6 @@
 
 **Fix.** None was tried.
 
-**Test.** `open-bugs/definitely-search-of-4096-processes-fills-the-heap` is expected to fail.
+**Test.** `open-bugs/definitely-search-of-4096-processes-fills-the-heap` is expected to fail. CI skips it, since it needs 16 busy threads.
 
 **Cost.** While it is open, such a question gets no verdict. On a node the full heap may end the process, which was not tried.

@@ -8,6 +8,6 @@
 
 **Fix.** After a forced rebuild, a drain waits until the level is 4 (ecee03f0b).
 
-**Test.** None of its own, and the tester's script was not run on the fix.
+**Test.** `StoreReturnsTest.acceptingARebuildEndsNoReturnAtAnyFormatLevel`. The tester's script was not run on the fix.
 
 **Cost.** Such a drain waits for the end of a roll, or up to an hour after that restore.

@@ -6,6 +6,7 @@ Exit: 0 right, 1 the bug shows, 2 no set-up.
 import io, json, os, signal, socket, subprocess, sys, tarfile, tempfile, time, traceback, urllib.error, urllib.request
 from pathlib import Path
 
+REPOSITORY = Path(__file__).resolve().parents[2]
 ENV = {"CUTCHECK_JAVA_OPTS": "-Xmx512m", **os.environ, "AWS_EC2_METADATA_DISABLED": "true"}
 LEASE = "[two_leases]\nquery = 'possibly count(p.lease for p in procs) >= 2'\n"
 EARLY = {"Prefer": "respond-async"}
@@ -188,8 +189,18 @@ def expect(statuses, node, method, path, body=None, **more):
 
 def launcher_of(commit):
     """That release, which is built from the repository's history, as for the upgrade's tests."""
-    sys.path.append(str(Path(__file__).resolve().parents[2] / "upgrade"))
+    sys.path.append(str(REPOSITORY / "upgrade"))
     import lab
 
     need(lab.has_history(commit), f"this clone lacks the commit {commit}")
     return str(lab.launcher_of(commit))
+
+
+def python(program, *words, commit=None):
+    """Runs a program on the Python library, or on that of an older commit."""
+    if commit and not Path(commit).exists():
+        Path(commit).mkdir()
+        sources = subprocess.check_output(["git", "-C", REPOSITORY, "archive", commit, "python"])
+        subprocess.run(["tar", "-xf", "-", "-C", commit], input=sources, check=True)
+    library = Path(commit or REPOSITORY, "python").absolute()
+    return subprocess.run([sys.executable, "-B", "-c", program, *words], env={**ENV, "PYTHONPATH": str(library)}, capture_output=True, text=True, timeout=120)
