@@ -151,3 +151,67 @@ From `54ea55972`. By reading, unless it says otherwise.
 That is all up to `d24760fa4`. `WholeAnswersTest` and one case of `BatchGateTest` were run for it.
 
 `LeaseQueueTest`'s killed leader was read by another in turn. The old case is still there, with its timing and its limit of 3.7 s, and the new one only adds.
+
+## Before the release of 4.1
+
+Model-labelled, by a reader who wrote none of the code or the tests. It is by reading alone: nothing was run, and no remedy below was tried. Sections are the contract's.
+
+### Still laxer without cause
+
+| test | what it lets pass | what would put it back |
+| --- | --- | --- |
+| `RegressionsTest.andThatOfTheFirstNightOnAnotherLineOrWording` | a mute that takes the second night's rate, 4 of 20, for the first's, 2 of 20. Its 15 of 20 exceeds both. Section 12's bound rules out the old 11, but not 13 | `gate(PULL, 20, 13)`. Against 2 of 20, Fisher's chance is 0.0011 for 12 and 0.0004 for 13, and the level is 0.001 |
+| the system tests' `Api.send` | a needless 428, which it repeats. Only one case of `LateCallsTest` and the audit would notice one | fail on a 428 for an upload, a pin, or asking for a check or a query. By section 12 those "never need the header" |
+| `LeaderDutiesTest.aLeaderWhoseMachineComesToLeadZooKeeperHandsOver` | a late handover just after founding. It loses no data | delete its sleep of 6 s. If it then fails, the leader must learn of its followers sooner than at `ClusterClock`'s next round |
+| the upgrade's night, in `test_rolling.py` | a node that holds every upload up, since the other two clients supply the runs. The reason for three clients was an older node's slow refusal, which a rolling upgrade lacks | there, one client that calls the nodes in turn, as before `d3fb8783` |
+| `test_rolling.py`, after the rebuild | a line of 4.0 that can't take further nights. It only gates pull requests | end that case with `assert_the_line_goes_on(lab)`, as its forerunner did |
+| the audit's rolling upgrade | any fault between two real versions under its mishaps, since it rolls only to a stand-in. The reason, that no older node runs beside this one, ended with 4.1 | restore `upgrade --older`, with `History.report_in` and its test, which `0e83bb57` removed |
+| `OtherFilesTest` | the loss of the rule for an archive's name with a second ending. The program rejects `b.tar.gpg` again, but no case has that name | 3.1's row, `b.tar.gpg` with the text "encrypted somehow", among the strays |
+| `test_no_loss.py`, since `eac932fd5` | the rejection of any copy that was made without deleting, even with no fault and no stale tape. Such copies also fell from 50% to 30% | excuse only a copy with a tape that its source lacks, and draw 50% again |
+| `test_kills.py`, since `065da3f6a` | anything for an appended block of full length with a wrong checksum. It used to be cut off, and is now to be rejected | add `(log + b"\x20\0\0\0" + bytes(36), tape)` to the damages |
+
+### The 18 that were laxer at `54ea5597`
+
+| test | finding |
+| --- | --- |
+| `LeaseQueueTest`, the order under overload | **put back** by `465d41cd3`: grants must be in exact order under the old load. Starts may differ by under 60 places, since machines now fetch ahead |
+| the same, a fault's three seconds | **put back** by `465d41cd3`: the five old faults and two more have 3 s. A leader whose session must run out has 3.7 s. The earlier test lacked that case, and it still misses the bar |
+| the chart's worker | **put back** by `465d41cd3`: one run, default cores, and no failed attempt |
+| `AgainstCpSatTest` | **put back** by `3d219baa2`: 76 real solves must need cores. They may be drawn from up to 300 instances, where there were 150, and each optimum is compared |
+| `MonthsOfNightsTest` | the limits on the absence and on other fingerprints' alarms are back by `465d41cd3`, the first with lower values in two workloads. The misses follow from section 12, "A bug is open or closed" and "at most once in 100 times". They are pinned for the usual seeds, and a team that resolves may miss none |
+| `StoredGatesTest` | follows from section 12, "An answer is recorded, and never judged again". Its three cases of readers that this allows are back in `StandingTest` |
+| `RegressionsTest`, a mute's cap | **laxer** than section 12 needs; see above |
+| the three tests on returns | follow from section 12: only `--resolve` or "an absence that chance can't explain" closes a bug. `NightComparisonTest` pins that to the night, 12 against 13. As strict as that allows |
+| `OtherFilesTest` | the empty `b.tgz` is **put back** by `f934fc40e`, which adds an armoured file. `b.tar.gpg` is not; see above |
+| `LateCallsTest`, and the audit's 428 | follow from section 12, "a write without `Cutcheck-Sent-At` may only add", and pin both sides. `Api.send` is **laxer**; see above. A plain upload may replace a tag: the section's last sentence on such writes allows that, and its second does not |
+| `RebuildTest`'s second clusters | follow from section 12, "only `cutcheck cluster init` founds a cluster". `init` must refuse beside another cluster's data, and the first cluster must come back whole. That the second goes on is a listed break of 4.0 |
+| `LeaderDutiesTest`'s handover | **laxer**; see above |
+| `SpreadTest`'s reboots and lone zone | **no sentence of sections 12 to 14 asks for it.** The cause is P118, and a listed break of 4.0. The old cases can't stand beside that, and the new ones require the refusal, and service after a drain |
+| `VanishingClientsTest` | follows from section 14, by which an upload "is validated later". **That sentence names only uploads with `Prefer`**, but plain ones are stored first too. The wait must still end within a second, and four tries may cost only one reading |
+| `OpenPeaksTest`'s windows | **not laxer.** The old windows had at most 50,000 steps an event, which is 500 million here, and so is 40% of 1,250 million. The checker had up to four times the engine's steps besides, and now has only the rest |
+| the upgrade's night | has a cause where older nodes refuse, and is **laxer** in a rolling upgrade; see above |
+| the rolling upgrade | `test_rolling.py` is **put back**, from the real 4.0. It adds both orders of leaders, workers of both versions, and the level before and after. One assertion and the audit's form are not back; see above |
+| old keepers, and two restored disks | follow from section 12, "Clients are witnesses". `ReceiptsTest` has all four faults and requires exit code 4, where the scripts were expected to fail. A client with no receipt still gets 404 |
+
+### The latest commits
+
+| commit | test | finding |
+| --- | --- | --- |
+| `d25aad558` | `EngineNameTest`, `HttpApiTest` | as strict: 4.1 has 4.0's checksums, and the level must be exactly 4 |
+| `b912fc46b` | `FormatUpgradeTest` | as strict: it requires exactly 3, as it did before `NEWEST` rose, which is what its nodes announce. `HttpApiTest` and `test_rolling.py` have the rise to 4 |
+| `b912fc46b` | `SplitTreeTest` | as strict: its transport answers a knock, and no assertion or limit has changed |
+| `ce8b6599a` | `UnevenFarmTest` | stricter: it only adds |
+
+### Other readers' findings
+
+Each area was read by a model that wrote none of its changes. The last column is this reader's.
+
+| area | finding | now |
+| --- | --- | --- |
+| copies | **laxer:** `2c7939c99` took from `LateCallsRuleTest` the deletions of a run and of a batch without a position, and the upload that had to get past them. It undid the product's change too, so the upload gets 503 and is repeated, as in 4.0. Nothing in that test asserts the 503 | not put back, and no laxer than at 4.0. The old steps should require the refusal, and then the repetition's success |
+| | **a guarantee is given up:** since `443d68eb3`, `ReceiptsTest` requires that a forged receipt makes a plain `cluster rebuild` of a sound cluster exit with 2, where it had to exit with 0. The catalog must still not stop, and `--accept=` ends it | not put back. It is a listed break, but section 12 says that no receipt can "fail another client's call" |
+| | the rest is as strict, and `OrphanTest` stricter. Gaps: `ReceiptsTest` reads only the API's message for a lost receipt, `NamedTokensRefusalTest` has no stalled keepers, and `UnvalidatedMembersTest` does not show that other runs still count | not read again |
+| events | **laxer:** `test_no_loss.py`, and one case of `test_kills.py` | not put back; see above |
+| | the rest is as strict, or follows from the tape's format or section 15. Gaps: the Python client's mock never sends `Cutcheck-Api`, and no random test changes files under a living writer | not read again |
+| limits | none is laxer. Gaps: no test would notice if real nodes ceased to start `ReportRoom` or to ask `ownFault`, and `UnevenFarmTest` failed jobs only by giving them back | still no system test names the first two. `UnevenFarmTest` now has late jobs |
+| verdicts | none is laxer without cause, and most are stricter. Gaps: a row of `SpanCountsTest` had no cumulative twin, `ImportJepsenTest` no longer tries `--workload=bank` on reads alone, and two rows of `GraphReportsTest` take any warning | `7ea12bcea` adds the twin |
