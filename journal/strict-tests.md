@@ -167,8 +167,6 @@ Model-labelled, by a reader who wrote none of the code or the tests. It is by re
 | `test_rolling.py`, after the rebuild | a line of 4.0 that can't take further nights. It only gates pull requests | end that case with `assert_the_line_goes_on(lab)`, as its forerunner did |
 | the audit's rolling upgrade | any fault between two real versions under its mishaps, since it rolls only to a stand-in. The reason, that no older node runs beside this one, ended with 4.1 | restore `upgrade --older`, with `History.report_in` and its test, which `0e83bb57` removed |
 | `OtherFilesTest` | the loss of the rule for an archive's name with a second ending. The program rejects `b.tar.gpg` again, but no case has that name | 3.1's row, `b.tar.gpg` with the text "encrypted somehow", among the strays |
-| `test_no_loss.py`, since `eac932fd5` | the rejection of any copy that was made without deleting, even with no fault and no stale tape. Such copies also fell from 50% to 30% | excuse only a copy with a tape that its source lacks, and draw 50% again |
-| `test_kills.py`, since `065da3f6a` | anything for an appended block of full length with a wrong checksum. It used to be cut off, and is now to be rejected | add `(log + b"\x20\0\0\0" + bytes(36), tape)` to the damages |
 
 ### The 18 that were laxer at `54ea5597`
 
@@ -200,7 +198,9 @@ Model-labelled, by a reader who wrote none of the code or the tests. It is by re
 | `d25aad558` | `EngineNameTest`, `HttpApiTest` | as strict: 4.1 has 4.0's checksums, and the level must be exactly 4 |
 | `b912fc46b` | `FormatUpgradeTest` | as strict: it requires exactly 3, as it did before `NEWEST` rose, which is what its nodes announce. `HttpApiTest` and `test_rolling.py` have the rise to 4 |
 | `b912fc46b` | `SplitTreeTest` | as strict: its transport answers a knock, and no assertion or limit has changed |
-| `ce8b6599a` | `UnevenFarmTest` | stricter: it only adds |
+| `ce8b6599a`, `de195eb97`, `ef224ef2f` | `UnevenFarmTest`, `test_no_loss.py`, `test_client.py`, and a case of a rebuild | stricter: they only add |
+| `f8afb5bdb` | `test_no_loss.py`, `test_kills.py` | stricter; see below |
+| `1fb91d058` | `test_open_bugs.py` | as strict for the bugs that it had. Four new, heavy ones run only with `CUTCHECK_HEAVY_BUGS=1` |
 
 ### Other readers' findings
 
@@ -211,7 +211,13 @@ Each area was read by a model that wrote none of its changes. The last column is
 | copies | **laxer:** `2c7939c99` took from `LateCallsRuleTest` the deletions of a run and of a batch without a position, and the upload that had to get past them. It undid the product's change too, so the upload gets 503 and is repeated, as in 4.0. Nothing in that test asserts the 503 | not put back, and no laxer than at 4.0. The old steps should require the refusal, and then the repetition's success |
 | | **a guarantee is given up:** since `443d68eb3`, `ReceiptsTest` requires that a forged receipt makes a plain `cluster rebuild` of a sound cluster exit with 2, where it had to exit with 0. The catalog must still not stop, and `--accept=` ends it | not put back. It is a listed break, but section 12 says that no receipt can "fail another client's call" |
 | | the rest is as strict, and `OrphanTest` stricter. Gaps: `ReceiptsTest` reads only the API's message for a lost receipt, `NamedTokensRefusalTest` has no stalled keepers, and `UnvalidatedMembersTest` does not show that other runs still count | not read again |
-| events | **laxer:** `test_no_loss.py`, and one case of `test_kills.py` | not put back; see above |
-| | the rest is as strict, or follows from the tape's format or section 15. Gaps: the Python client's mock never sends `Cutcheck-Api`, and no random test changes files under a living writer | not read again |
+| events | **laxer:** since `eac932fd5`, `test_no_loss.py` let any copy that was made without deleting be rejected, even with no fault and no stale tape. Such copies also fell from 50% to 30% | **put back** by `f8afb5bdb`: 50%, and only a tape that the source lacks is a further excuse |
+| | **laxer:** since `065da3f6a`, `test_kills.py` lacked an appended block of full length with a wrong checksum. That used to be cut off, and is now rejected | **put back** by `f8afb5bdb`, among the damages |
+| | the rest is as strict, or follows from the tape's format or section 15. Gaps: the Python client's mock never sends `Cutcheck-Api`, and no random test changes files under a living writer | `de195eb97` adds three fixed cases of the second |
 | limits | none is laxer. Gaps: no test would notice if real nodes ceased to start `ReportRoom` or to ask `ownFault`, and `UnevenFarmTest` failed jobs only by giving them back | still no system test names the first two. `UnevenFarmTest` now has late jobs |
 | verdicts | none is laxer without cause, and most are stricter. Gaps: a row of `SpanCountsTest` had no cumulative twin, `ImportJepsenTest` no longer tries `--workload=bank` on reads alone, and two rows of `GraphReportsTest` take any warning | `7ea12bcea` adds the twin |
+| excuses | **less cover:** since `f5520564c`, `audit/teams.py` resolves all issues before its clean night. The counts stay exact, and it follows from the break of `issue.gone`. But the event that follows a night's record, when an absence closes a bug, has no audit. Nor has the rule that one clean night sends none | not put back. Some lines should end unresolved: after one clean night with no event, and after enough of them with exactly one |
+| | **less cover:** `upgrade/differences.py` drops the old answer's `gone` issues for batches without a night, so their fields are not compared. A `gone` in the new answer still fails. Its pattern also takes `again`, which is gated by `--since` | not put back. It follows from a changed answer, and not from section 15 |
+| | `audit/team_rules.py` was loosened by `f5520564c` | **put back** by `afea1b389` |
+| | the rest is as strict or stricter. Gaps: `PlayedLine` gives each resolution the form of 4.0's, so its users never reach `precedes` or `withoutRepeats`. Three cases of `NightComparisonTest` have `ongoing` for a `back` without an alarm, which is no listed break | the changelog still lacks that |
+| | the tests that stand in for two reproductions are **not as strict** | [both scripts should stay](retired-reproductions.md#two-reproductions-on-41) |
