@@ -373,9 +373,9 @@ Model-labelled, by a reader who wrote none of the replacements but `JobQueueTest
 ## Two reproductions on 4.1
 
 Model-labelled, by a reader who wrote neither the fixes nor their tests. Neither script can exit 0 with `CUTCHECK_LINE=main`, since one of its batches then opens the bug for the next.
-**They are not retired:** the tests that stand in for them are not as strict. Run both without that variable, which loses nothing.
+**They are not retired:** the tests that stand in for them are not as strict. Run both without that variable, which loses nothing. That reader ran them on 4.1 both ways, and without it each exits 0.
 
 | reproduction | with the variable | what stands in | what that does not show |
 | --- | --- | --- | --- |
-| [`gateways-413-drops-small-runs-and-batch-passes`](bugs/gateways-413-drops-small-runs-and-batch-passes.md) | the gate of `limited` opens the bug, once the failing run arrives. The control `unlimited` is then excused, and the script exits 2 | `BatchUploaderTest.aRunThatAGatewayRefusesIsARejection`, which has more statuses and errors | that `submit` falls back on single uploads, that they arrive, or that a real gate then fails. It has a mock, makes the single upload itself, and knows a rejection by its first words |
+| [`gateways-413-drops-small-runs-and-batch-passes`](bugs/gateways-413-drops-small-runs-and-batch-passes.md) | the gate of `limited` opens the bug, once the failing run arrives. The control `unlimited` is then excused, and the script exits 2 | `BatchUploaderTest.aRunThatAGatewayRefusesIsARejection`, which has more statuses | that `submit` falls back on single uploads, that they arrive, or that a real gate then fails. It has a mock, makes the single upload itself, and knows a rejection by its first words |
 | [`submit-runs-out-of-heap-and-batch-passes`](bugs/submit-runs-out-of-heap-and-batch-passes.md) | the control `as-tar` opens the bug. So the gate of `as-folder` exits 0, and the script 1 | `ConversionsTest.aRunWhoseColumnsWouldFillTheHeapIsSentAsJson`, `BatchUploaderTest.soIsOneWhoseUploadThrows` | that the real limit is right, or that packing the JSON fits the heap: the first passes a limit of its own. The second asks only for a rejection, where the script asks for the verdict in 192 MiB |

@@ -198,9 +198,12 @@ Model-labelled, by a reader who wrote none of the code or the tests. It is by re
 | `d25aad558` | `EngineNameTest`, `HttpApiTest` | as strict: 4.1 has 4.0's checksums, and the level must be exactly 4 |
 | `b912fc46b` | `FormatUpgradeTest` | as strict: it requires exactly 3, as it did before `NEWEST` rose, which is what its nodes announce. `HttpApiTest` and `test_rolling.py` have the rise to 4 |
 | `b912fc46b` | `SplitTreeTest` | as strict: its transport answers a knock, and no assertion or limit has changed |
-| `ce8b6599a`, `de195eb97`, `ef224ef2f` | `UnevenFarmTest`, `test_no_loss.py`, `test_client.py`, and a case of a rebuild | stricter: they only add |
+| `ce8b6599a`, `de195eb97`, `ef224ef2f` | `UnevenFarmTest`, `test_no_loss.py`, `test_client.py`, `StoreReturnsTest` | stricter: they only add |
 | `f8afb5bdb` | `test_no_loss.py`, `test_kills.py` | stricter; see below |
-| `1fb91d058` | `test_open_bugs.py` | as strict for the bugs that it had. Four new, heavy ones run only with `CUTCHECK_HEAVY_BUGS=1` |
+| `9c6075a92`, `c6451b600` | `CauseKeysTest`, `ResolutionsTest` | stricter: three new cases. A shared input gains a variable, and the old cases assert what they did |
+| `1fb91d058`, `ee7b6507b` | `test_open_bugs.py` and its kit | no case is lost, since it had no open bug before. **CI skips six of the new ones**, which run only with `CUTCHECK_HEAVY_BUGS=1` |
+
+That is all up to `ee7b6507b`.
 
 ### Other readers' findings
 
