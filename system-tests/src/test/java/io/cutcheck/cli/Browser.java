@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -82,27 +83,35 @@ final class Browser implements AutoCloseable {
    * since the page has replaced its target stays lost.
    */
   void click(String selector) {
-    WebElement target = find(selector);
     for (int attempt = 0; attempt < MOST_CLICKS; attempt++) {
-      driver.executeScript(
-          """
-          const [target] = arguments;
-          const aim = (window.aim = new AbortController());
-          addEventListener('click', (click) => {
-            aim.missed = target.isConnected && !click.composedPath().includes(target);
-            if (aim.missed) {
-              click.preventDefault();
-              click.stopPropagation();
-            }
-          }, {capture: true, once: true, signal: aim.signal});
-          """,
-          target);
-      target.click();
-      if (!Boolean.TRUE.equals(evaluate("(window.aim?.abort(), window.aim?.missed)"))) {
-        return;
+      try {
+        if (hits(find(selector))) {
+          return;
+        }
+      } catch (StaleElementReferenceException _) {
+        // The screen was replaced before the click, which went nowhere.
+        evaluate("window.aim?.abort()");
       }
     }
     throw new AssertionError(selector + " has moved away from " + MOST_CLICKS + " clicks");
+  }
+
+  private boolean hits(WebElement target) {
+    driver.executeScript(
+        """
+        const [target] = arguments;
+        const aim = (window.aim = new AbortController());
+        addEventListener('click', (click) => {
+          aim.missed = target.isConnected && !click.composedPath().includes(target);
+          if (aim.missed) {
+            click.preventDefault();
+            click.stopPropagation();
+          }
+        }, {capture: true, once: true, signal: aim.signal});
+        """,
+        target);
+    target.click();
+    return !Boolean.TRUE.equals(evaluate("(window.aim?.abort(), window.aim?.missed)"));
   }
 
   /** The part of the first match that has this text. */

@@ -62,8 +62,9 @@ class InitCommandTest {
       Api api = cluster.api(2);
       Eventually.holds("advice", () -> api.get("/readyz").text().contains("cluster rebuild"));
 
-      Ran refused = cutcheck("cluster", "init", "--server", cluster.url(2), "--patience", "1s");
+      Ran refused = cutcheck("cluster", "init", "--server", cluster.url(2), "--patience", "15s");
       assertThat(refused.exit()).as(refused.err()).isEqualTo(2);
+      assertThat(refused.err()).contains("the catalog can't start");
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutcheck.cluster.security.Role;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -143,7 +144,9 @@ class ProgressBrowserTest {
     team("saved").night("mon", "x.", "--html", file);
     browser.open(file.toUri());
 
-    browser.click(".issue h3 a");
+    browser.find(".issue h3");
+    assertThat(browser.texts(".issue h3 a[href]")).isEmpty();
+    browser.open(URI.create(file.toUri() + "#/suites/saved/issues/0123abcd"));
 
     browser.awaitText("[role=alert]", "That is on the cluster");
   }

@@ -40,9 +40,13 @@ final class InitCommand implements Callable<Integer> {
       spec.commandLine().getOut().println(cluster.init().path("message").asText());
       return ExitCode.OK.number();
     } catch (ClusterException e) {
-      // If its nodes have not brought that catalog up by now, it takes an operator.
-      if (e.status() == 409 || e.getMessage().contains(Unavailable.CANNOT_START)) {
+      if (e.status() == 409) {
         throw new UsageError("cutcheck: " + e.getMessage()); // Exit 4 would ask for another try.
+      }
+      // If its nodes have not brought that catalog up by now, it takes an operator. Between their
+      // tries they only say that they are choosing a leader.
+      if (e.failureWith(Unavailable.CANNOT_START).orElse(null) instanceof String why) {
+        throw new UsageError("cutcheck: " + why);
       }
       throw e;
     }

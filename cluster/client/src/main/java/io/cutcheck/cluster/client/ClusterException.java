@@ -1,6 +1,8 @@
 package io.cutcheck.cluster.client;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The cluster refused a call, or could not be reached for as long as the client would wait. */
 public final class ClusterException extends IOException {
@@ -24,6 +26,14 @@ public final class ClusterException extends IOException {
   /** The HTTP status of the last answer, or 0 if there was none. */
   public int status() {
     return status;
+  }
+
+  /** The message of any attempt at the call that failed with these words, the last one first. */
+  public Optional<String> failureWith(String words) {
+    return Stream.concat(Stream.of(this), Stream.of(getSuppressed()))
+        .map(it -> String.valueOf(it.getMessage()))
+        .filter(it -> it.contains(words))
+        .findFirst();
   }
 
   /** Whether a node has read the call and refused it, and not a gateway or the HTTP server. */

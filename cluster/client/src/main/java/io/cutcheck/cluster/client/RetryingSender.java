@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -46,6 +48,8 @@ final class RetryingSender implements AutoCloseable {
 
   private static final int MOST_SILENCES = 8;
   private static final Duration LONGEST_CALL = Duration.ofMinutes(30);
+
+  private static final int MOST_EARLIER_FAILURES = 32;
 
   /**
    * For a first attempt, beyond its {@code wait}. A call may rightly take longer, so that grows.
@@ -163,6 +167,7 @@ final class RetryingSender implements AutoCloseable {
     long excusedUntil = start;
     Duration within = early && servers.size() > 1 ? FIRST_WAIT : null;
     ServerHealth server = null;
+    Map<String, ClusterException> earlier = new LinkedHashMap<>();
     for (int attempt = 1; ; attempt++) {
       server = servers.next(early, server);
       AttemptDeadline deadline = deadline(allowed.plus(waitOf(path)), within, body);
@@ -227,7 +232,11 @@ final class RetryingSender implements AutoCloseable {
               : now - failingSinceNanos.updateAndGet(since -> since == null ? now : since);
       boolean dead = failing > patience.toNanos() && attempt >= Math.min(servers.size(), 3);
       if (dead || now - start > Math.max(patience.toNanos(), LONGEST_CALL.toNanos())) {
+        earlier.values().forEach(failure::addSuppressed);
         throw failure;
+      }
+      if (earlier.size() < MOST_EARLIER_FAILURES) {
+        earlier.putIfAbsent(failure.getMessage(), failure);
       }
       Thread.sleep((long) (pauseMillis * ThreadLocalRandom.current().nextDouble(0.75, 1.25)));
     }
