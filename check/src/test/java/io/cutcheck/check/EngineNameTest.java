@@ -54,7 +54,7 @@ class EngineNameTest {
           2055267270L);
 
   private static final Map<String, Long> CHECKSUMS_OF_GRAPHS =
-      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 1313548643L, "4.1", 831791459L);
+      Map.of("3.0", 981441500L, "3.1", 981441500L, "4.0", 1313548643L, "4.1", 1313548643L);
 
   private static final int RUNS = 150;
   private static final int QUESTIONS_A_RUN = 8;

@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the verdicts on the forms with generators say to people. */
 class GraphReportsTest {
@@ -160,24 +159,14 @@ class GraphReportsTest {
       quoteCharacter = '`',
       textBlock =
           """
+          write(7, 5, e) for e in events("a")   @ called at a.jsonl:1 and a.jsonl:2, both store 5 under 7
+          write(7, e.v, e) for e in events("b") @ what each key starts as
           read(7, 0, e, e) for e in events("b") @ its call (b.jsonl:1) not before its answer (b.jsonl:1)
           """)
   void operationsThatBreakTheRulesAreInvalid(String generator, String message) {
     assertThat(check("possibly not linearizable(" + generator + ")").outcome())
         .isInstanceOfSatisfying(
             Outcome.Invalid.class, it -> assertThat(it.message()).contains(message));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "write(7, 5, e) for e in events(\"a\")",
-        "write(7, e.v, e) for e in events(\"b\")"
-      })
-  void valuesMayRepeatThoughNoWriteHasAnAnswer(String generator) {
-    Verdict verdict = check("possibly not linearizable(" + generator + ")");
-    assertThat(verdict.outcome()).isInstanceOf(Outcome.NeverHeld.class);
-    assertThat(verdict.warnings()).isNotEmpty();
   }
 
   private static Verdict check(String query) {

@@ -55,20 +55,6 @@ class SuiteReadingsTest {
   }
 
   @Test
-  void aRegisterNeedsNoAnsweredWrite() throws IOException {
-    Files.writeString(
-        folder.resolve("c1.jsonl"),
-        """
-        {"send":[{"id":"q1","to":"c1","data":{"kind":"delete","op":1,"key":"x"}}]}
-        {"send":[{"id":"q2","to":"c1","data":{"kind":"get","op":2,"key":"x"}}]}
-        {"recv":["q2"],"send":[{"id":"a2","to":"c1","data":{"kind":"ok","op":2,"value":0}}]}
-        {"recv":["a2"]}
-        """);
-    Ran checked = cutcheck("check", folder, "--suite", SUITES.resolve("register.toml"));
-    assertThat(checked.exit()).as(checked.out()).isZero();
-  }
-
-  @Test
   void theRecipeForRaftNeedsAMessageForASnapshot() throws Exception {
     Ran checked =
         cutcheck(

@@ -22,6 +22,10 @@ record ReferenceOperation(
     return value.equals(0L) || value.equals("");
   }
 
+  boolean stores() {
+    return kind == RowKind.WRITE || kind == RowKind.SWAP;
+  }
+
   /** What its key starts as. The model is null unless it is a step. */
   Object start(Model model, ReferenceEvaluator evaluator) {
     if (kind != RowKind.STEP) {

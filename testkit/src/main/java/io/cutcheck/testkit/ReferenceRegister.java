@@ -58,15 +58,21 @@ final class ReferenceRegister {
             .add(operation);
       }
     }
+    boolean mayRepeat =
+        registers.values().stream()
+            .flatMap(it -> it.operations.stream())
+            .anyMatch(it -> it.stores() && it.answer() != null);
     return Optional.of(registers)
-        .filter(all -> all.values().stream().allMatch(ReferenceRegister::isValid));
+        .filter(all -> all.values().stream().allMatch(it -> it.isValid(mayRepeat)));
   }
 
-  private boolean isValid() {
+  private boolean isValid(boolean mayRepeat) {
+    Set<Object> stored = new HashSet<>(Set.of(zero));
     return operations.stream()
         .allMatch(
             it ->
                 (it.answer() == null || evaluator.before(it.call(), it.answer()))
+                    && (mayRepeat || !it.stores() || stored.add(it.arguments().getLast()))
                     && (it.kind() != Tabular.RowKind.ENQUEUE
                         || !ReferenceOperation.isZero(it.arguments().getFirst())));
   }

@@ -183,7 +183,7 @@ final class QueryValidator {
     }
   }
 
-  /** Earlier engines had stricter rules for them. */
+  /** Other engines may have other rules for them. */
   private boolean mayHaveInvalidOperations(
       Question question, Outcome.Invalid error, Verifier verifier) {
     return question.query().predicate() instanceof Tabular.NotLinearizable

@@ -47,8 +47,8 @@ record WholeQueryCheck(
     HistoryCheck registers = new HistoryCheck(form, scope);
     if (!registers.isValid()) {
       return Finding.refused(
-          "the query is invalid: an operation is not called before it is answered, or the zero is"
-              + " enqueued");
+          "the query is invalid: an operation is not called before it is answered, the zero is"
+              + " enqueued, or values repeat though no write has an answer");
     }
     return switch (outcome) {
       case Outcome.Held it -> fails(registers, possibly, it.witness());

@@ -32,6 +32,7 @@ final class OperationRules {
   private final Supplier<GraphContext> ticked;
   private final Meter meter;
   private Reachability order;
+  private boolean mayRepeat;
 
   /**
    * @throws QueryError if the operations break a rule
@@ -47,8 +48,14 @@ final class OperationRules {
     this.trace = context.trace();
     this.meter = context.meter();
     this.ticked = ticked;
+    boolean anyStores = false;
     for (int row : table.sorted) {
       requireSound(row);
+      anyStores = anyStores || stores(row);
+      mayRepeat = mayRepeat || stores(row) && rows.isAnswered(row);
+    }
+    for (int key = 0; anyStores && !mayRepeat && key < table.keys(); key++) {
+      hasUniqueValues(table.rowsOf(key));
     }
   }
 
@@ -56,7 +63,7 @@ final class OperationRules {
     KeyKinds kinds = new KeyKinds(new BitSet(), new BitSet());
     for (int key = keys.nextSetBit(0); key >= 0; key = keys.nextSetBit(key + 1)) {
       int[] ofKey = table.rowsOf(key);
-      boolean isUnique = hasUniqueValues(ofKey);
+      boolean isUnique = !mayRepeat || hasUniqueValues(ofKey);
       boolean isPlain = true;
       for (int row : ofKey) {
         if (!stores(row) && rows.kind(row) != RowKind.READ) {
@@ -110,10 +117,32 @@ final class OperationRules {
     for (int row : ofKey) {
       int other = stores(row) ? storers.put(rows.value(row), row) : -1;
       if (other >= 0 || stores(row) && rows.value(row) == 0) {
-        return false;
+        if (mayRepeat) {
+          return false;
+        }
+        throw repetition(other, row);
       }
     }
     return true;
+  }
+
+  private QueryError repetition(int other, int row) {
+    String value = rows.spell(rows.value(row), row, 0);
+    String fault =
+        other < 0
+            ? "the operation called at %s stores %s under %s, which is what each key starts as"
+                .formatted(table.placeOf(rows.call(row)), value, keyOf(row))
+            : "two operations, called at %s and %s, both store %s under %s"
+                .formatted(
+                    table.placeOf(rows.call(other)),
+                    table.placeOf(rows.call(row)),
+                    value,
+                    keyOf(row));
+    return new QueryError(
+        fault
+            + "; values must be unique for a key while no write or swap has an answer, so give each"
+            + " acknowledged one its answer, as in write(key, value, call, answer)",
+        rows.shape(row).span());
   }
 
   private String keyOf(int row) {

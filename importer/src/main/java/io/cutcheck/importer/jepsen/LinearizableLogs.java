@@ -27,7 +27,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
                             && EdnValues.isNonZeroInteger(oldOf(it)));
     Object zero = EdnValues.logged(null, integers);
     run.declare("key", "", "value", zero, "old", zero);
-    start(EdnValues.logged(initial, integers), initial != null, "ok write");
+    start(EdnValues.logged(initial, integers), initial != null, "ok write", "write", "cas");
     run.logCalls(
         (call, log) -> {
           Object value = EdnValues.logged(valueOf(call), integers);
@@ -62,9 +62,14 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
     return call.is("cas") ? ((List<?>) call.argument()).getFirst() : null;
   }
 
-  /** Stores each key's first value before the history begins. */
-  private void start(Object value, boolean isNeeded, String label) {
-    if (isNeeded) {
+  /**
+   * Stores each key's first value before the history begins. Even the zero is stored if nothing
+   * else surely is, since values may repeat only where some write has an answer.
+   */
+  private void start(Object value, boolean isNeeded, String label, String... storing) {
+    if (isNeeded
+        || history.calls().stream()
+            .noneMatch(it -> it.isOk() && List.of(storing).contains(it.function()))) {
       history.calls().stream()
           .map(ClientCall::keyText)
           .distinct()
@@ -82,7 +87,7 @@ record LinearizableLogs(JepsenHistory history, RunFolder run) {
       throw new ImportException("the values of kv are strings; write --initial '\"a\"'");
     }
     run.declare("key", "", "value", "");
-    start(Objects.requireNonNullElse(initial, ""), initial != null, "ok put");
+    start(Objects.requireNonNullElse(initial, ""), initial != null, "ok put", "put", "delete");
     run.logCalls(
         (call, log) -> {
           Object value =

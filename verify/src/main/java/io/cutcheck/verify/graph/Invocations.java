@@ -39,11 +39,14 @@ final class Invocations {
     this.rows = rows;
     keyOfNode.defaultReturnValue(NO_KEY);
     rows.allMatch(IntStream.range(0, rows.size()).toArray(), this::add);
+    boolean repeats = false;
     for (int key = 0; key < byKey.size(); key++) {
-      classify(key);
+      repeats |= classify(key);
     }
     CheckScope.EventOrdering ordering = scope.ordering();
-    this.isValid = all.stream().allMatch(it -> isSound(it, ordering));
+    this.isValid =
+        (!repeats || all.stream().anyMatch(it -> it.stores() && it.isAnswered()))
+            && all.stream().allMatch(it -> isSound(it, ordering));
   }
 
   private boolean add(Invocation it) {
@@ -58,7 +61,8 @@ final class Invocations {
     return byKey.get(key).add(all.getLast());
   }
 
-  private void classify(int key) {
+  /** Returns whether it stores the zero, or one value twice. */
+  private boolean classify(int key) {
     LongSet stored = new LongOpenHashSet(2);
     stored.add(0);
     boolean repeats = false;
@@ -72,6 +76,7 @@ final class Invocations {
       }
     }
     (repeats || !isPlain ? otherKeys : uniqueKeys).set(key);
+    return repeats;
   }
 
   private static boolean isSound(Invocation it, CheckScope.EventOrdering ordering) {
