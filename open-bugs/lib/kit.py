@@ -173,6 +173,14 @@ def gate(node, batch, runs, *options):
     return done.returncode
 
 
+def night(name, runs, failing):
+    return [lease_run(f"{name}/{name}-{number}", number < failing) for number in range(runs)]
+
+
+def gate_night(node, batch, runs):
+    return gate(node, batch, runs, "--runs", len(runs), "--line", "main")
+
+
 def insist(node, method, path, body=None, seconds=60, **more):
     """Repeats the call while there is no answer, or 503."""
     end = time.time() + seconds
