@@ -10,6 +10,6 @@
 
 **Test.** `UnevenFarmTest.aNewLeaderDoubtsOnlyAsManyJobsAsANodeCanHold`.
 
-**Not shown to be enough.** On five cores that two other trials shared, the reproduction still lost 12.8 s, and 4.2 s for a follower. So it stays **open**. `open-bugs/new-leader-stalls-the-backlog` is expected to fail. CI skips it, since it needs a large load.
+**Not shown to be enough.** On five cores that two other trials shared, the reproduction still lost 12.8 s, and 4.2 s for a follower. A second try, on three crowded cores, lost 15.2 s and 6.9. So it stays **open**. `open-bugs/new-leader-stalls-the-backlog` is expected to fail. CI skips it, since it needs a large load.
 
 **Cost.** Those 64 jobs a core still cost the two commands.
