@@ -6,7 +6,7 @@
 
 **Cause.** The whole gate withholds the bug, since only the mute excuses it. `Night.yieldingTo` then drops the shard's report of it, so the bug counts as resolved again.
 
-**Fix.** None was tried. `Night.yieldingTo` could keep the earlier report of a return that the fuller gate only withholds.
+**Fix.** None yet. `Night.yieldingTo` could keep the earlier report of a return that the fuller gate only withholds, but a shard's count must not then set the allowance again.
 
 **Test.** `open-bugs/whole-gate-forgets-a-shards-report` is expected to fail.
 
