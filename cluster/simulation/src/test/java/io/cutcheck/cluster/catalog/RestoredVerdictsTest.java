@@ -12,6 +12,9 @@ import io.cutcheck.cluster.catalog.check.CheckRow;
 import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.repair.RestoredVerdicts;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
+import io.cutcheck.cluster.catalog.suite.SuiteVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +105,20 @@ class RestoredVerdictsTest {
     assertThat(client.checks()).hasSize(2).allMatch(CheckRow::hasJob);
     assertThat(client.batch("a").orElseThrow().counts().rejected()).isZero();
     assertThat(client.batch("b").orElseThrow().counts().rejected()).isOne();
+  }
+
+  @Test
+  void aSuitesHashIsTakenFromItsTextAgain() {
+    var edited = new SuiteRow("edited@v1", 1, 1, SuiteRow.hashOf("another text"));
+    client.catalog.commit(
+        tx -> {
+          SuiteTable.add(tx, SuiteVersion.numbered("edited", 1), "its text", 1);
+          SuiteTable.VERSIONS.put(tx, edited, "edited", "v1");
+          return null;
+        });
+    restore();
+    String hash = client.catalog.commit(tx -> SuiteTable.textHash(tx, "edited@v1"));
+    assertThat(hash).isEqualTo(SuiteRow.hashOf("its text"));
   }
 
   private void restore() {

@@ -16,6 +16,8 @@ import io.cutcheck.cluster.catalog.queue.CheckTable;
 import io.cutcheck.cluster.catalog.queue.Checkpoints;
 import io.cutcheck.cluster.catalog.run.RunRow;
 import io.cutcheck.cluster.catalog.run.RunTable;
+import io.cutcheck.cluster.catalog.suite.SuiteRow;
+import io.cutcheck.cluster.catalog.suite.SuiteTable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +45,7 @@ public final class RestoredVerdicts {
         .or(() -> step(tx, Checkpoints.CHECKPOINTS, from, saved -> forget(tx, saved.value())))
         .or(() -> step(tx, ResultTable.FAILURES, from, failure -> tx.write(failure.key(), null)))
         .or(() -> step(tx, ResultTable.RESULTS, from, result -> fail(tx, result)))
+        .or(() -> step(tx, SuiteTable.VERSIONS, from, version -> rehash(tx, version)))
         .or(() -> step(tx, ResultTable.TOTALS, from, totals -> recount(tx, totals)));
   }
 
@@ -77,6 +80,19 @@ public final class RestoredVerdicts {
       check = check.with(JobClaim.of(JobOrigin.BACKGROUND));
     }
     CheckTable.put(tx, run, check);
+  }
+
+  /** No job could ever run for a hash that is not its suite's. */
+  private static void rehash(Transaction tx, Table.Entry<SuiteRow> version) {
+    SuiteRow old = version.value();
+    if (old.hash() != null) {
+      String hash = SuiteRow.hashOf(SuiteTable.text(tx, old.version()).orElseThrow());
+      SuiteTable.VERSIONS.put(
+          tx,
+          new SuiteRow(old.version(), old.id(), old.questions(), hash),
+          version.text(0),
+          version.text(1));
+    }
   }
 
   private static void forget(Transaction tx, Checkpoints.Checkpoint saved) {
