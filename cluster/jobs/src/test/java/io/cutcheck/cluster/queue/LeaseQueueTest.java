@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,33 @@ class LeaseQueueTest {
 
     assertThat(second.leases).isEmpty();
     assertThat(second.ended).extracting(HeldJob::check).containsExactly(id);
+  }
+
+  @Test
+  void aSlowMachineKeepsItsSearchUntilTheNextHasWorkedMoreOnIt() {
+    var queue = new LeaseQueue(0, () -> 1);
+    var id = new CheckId(1, "run", "suite@v1");
+    queue.add(
+        new Ticket(id, new JobClaim(JobOrigin.UPLOAD, "", 0, null, 0, 1), 1, 1, 1, List.of()));
+    var slow = new Capacity(Capacity.Kind.WORKER, 1, 1, true);
+    var quick = new Capacity(Capacity.Kind.WORKER, 1, 1, false);
+    LongFunction<List<HeldJob>> worked =
+        millis ->
+            List.of(
+                new HeldJob(id, 1, HeldJob.Phase.LONG, null, new HeldJob.Effort(millis, false)));
+    queue.hear(new WorkCall("slow", 1, 1, 0, slow, worked.apply(1), SearchNeeds.NONE, 0, 0));
+    queue.hear(new WorkCall("slow", 1, 2, 1, slow, worked.apply(9_000), SearchNeeds.NONE, 0, 0));
+    queue.hear(new WorkCall("quick", 1, 1, 0, quick, List.of(), SearchNeeds.NONE, 0, 0));
+    queue.assign();
+    Taker first = queue.takers().named("slow").orElseThrow();
+    var sharing =
+        new SearchNeeds(List.of(new SearchNeeds.Wanted("search", id, "host", 4)), null, List.of());
+
+    queue.hear(new WorkCall("quick", 1, 2, 1, quick, worked.apply(500), sharing, 0, 0));
+    assertThat(first.leases).containsOnlyKeys(id);
+
+    queue.hear(new WorkCall("quick", 1, 3, 2, quick, worked.apply(9_500), sharing, 0, 0));
+    assertThat(first.leases).isEmpty();
   }
 
   @Test
