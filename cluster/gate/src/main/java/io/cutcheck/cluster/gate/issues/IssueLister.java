@@ -117,6 +117,7 @@ public final class IssueLister {
           new Listed(head, head.shortfall() == null ? failed.joined : failed.joined.cutShort()));
     }
     NightComparison all = compare(batches, known);
+    LineStates states = LineStates.read(catalog, suite, heads, known);
     var byId = new HashMap<String, Issue>();
     describe(suite, batches, all, readable).forEach(it -> byId.put(it.id(), it));
     // A pull request says nothing of an issue that any other batch has.
@@ -126,7 +127,12 @@ public final class IssueLister {
       var issueOf = new HashMap<Fingerprint, String>();
       all.members().values().forEach(its -> its.forEach(it -> issueOf.put(it, all.issueOf(it))));
       // Nor does any other batch say that what only pull requests have is fixed.
-      byId.replaceAll((_, it) -> "gone".equals(it.state()) ? it.inState("ongoing") : it);
+      Map<String, List<Fingerprint>> members = all.members();
+      byId.replaceAll(
+          (id, it) ->
+              "gone".equals(it.state()) && !states.haveHad(members.get(id))
+                  ? it.inState("ongoing")
+                  : it);
       describe(suite, nights, compare(nights, known.with(issueOf)), readable)
           .forEach(it -> byId.put(it.id(), it));
     }
@@ -136,7 +142,7 @@ public final class IssueLister {
     return new Listing(
         known,
         all,
-        LineStates.read(catalog, suite, heads, known).addTo(issues, all),
+        states.addTo(issues, all),
         versions,
         heads.stream().map(BatchHead::row).collect(Collectors.toMap(BatchRow::id, row -> row)),
         batches.stream().mapToInt(it -> it.failures.runs().unread()).sum());

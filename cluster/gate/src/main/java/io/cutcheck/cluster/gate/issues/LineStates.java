@@ -67,6 +67,11 @@ record LineStates(Map<String, Map<Fingerprint, State>> byLine) {
         .toList();
   }
 
+  /** Whether a night has had any of them, though its batch may be deleted. */
+  boolean haveHad(List<Fingerprint> prints) {
+    return byLine.values().stream().anyMatch(line -> prints.stream().anyMatch(line::containsKey));
+  }
+
   private List<String> linesWith(State state, List<Fingerprint> prints) {
     return byLine.entrySet().stream()
         .filter(line -> prints.stream().map(line.getValue()::get).anyMatch(state::equals))
