@@ -136,11 +136,16 @@ def folders_of_runs(bench: Bench) -> Cases:
 def across_nights(bench: Bench) -> Cases:
     """The runs that pass have expired by the time that they are read."""
     nights = {"before": ["old", "old", "", "old"], "after": ["", "old", "new"]}
-    with Cluster(bench, 1, "--retention-passed", "1s") as cluster:
+    with Cluster(bench, 1) as cluster:
         ci = Pipeline(bench, cluster)
         reports = [json.loads(line) for batch, symptoms in nights.items() for line in ci.submit(batch, ci.runs(symptoms), "--json").stdout.splitlines()]
         commands = sorted(shlex.split(report["reproduce"]) for report in reports if "reproduce" in report)
         yield "each failure has its command, quoted", commands == [["sim", "--seed", seed, "--note", NOTE] for seed in "01123"], commands
+        # Only now, since a run is spared if its time is up before its check ends.
+        cluster.kill(0)
+        cluster.nodes[0]["command"].append("--retention-passed=1s")
+        cluster.start(0, bench.path())
+        yield "the node is back", cluster.is_ready(), ""
         yield "only the runs that pass go early", soon(lambda: cluster.send(0, "GET", "/v1/runs")[1].get("count") == 4, 120), cluster.send(0, "GET", "/v1/runs")
         rows = [json.loads(line) for line in ci.call("export", *nights, "--json").stdout.splitlines()]
         saw = sorted((row["batch"], int(json.loads(row["tags"])["seed"]), row["question"], row["outcome"]) for row in rows if row["run"] != "(all)")

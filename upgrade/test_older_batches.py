@@ -28,11 +28,15 @@ def test_a_run_of_an_older_batch_counts_once_in_any_form(lab):
         assert run("tar", "cf", f"{name}.tar", "-C", name, ".").returncode == 0
         assert run(NEW, "convert", name, "--to=columns", f"--out={name}.copy").returncode == 0
     old = old_program("7c4b92d1")
-    lab.start(old, KEEPERS, "--retention-passed=1s")
+    lab.start(old)
     run(old, "cluster", "init", f"--server=http://127.0.0.1:{lab.fixture.port}")
     lab.await_ready()
     for name in "gone", "doubted":
         assert submit(old, name, name).returncode == 0
+    # Only now, since a run is spared if its time is up before its check ends.
+    lab.stop()
+    lab.start(old, KEEPERS, "--retention-passed=1s")
+    lab.await_ready()
     eventually("the runs to expire", lambda: count("gone") == count("doubted") == (0, 1))
     lab.stop()
     lab.start(old)

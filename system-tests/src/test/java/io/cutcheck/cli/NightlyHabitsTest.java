@@ -227,20 +227,19 @@ class NightlyHabitsTest {
         Files.writeString(
             folder.resolve("aged.toml"), "[one]\nquery = 'possibly any(p.x == 1 for p in procs)'");
     Path good = run("aged/good", 0, "");
-    try (var brief = TestCluster.up(folder.resolve("aged-cluster"), 1, "--retention", "5s")) {
+    try (var brief = TestCluster.up(folder.resolve("aged-cluster"), 1)) {
       Api api = brief.api(0);
       String server = "--server=" + brief.servers();
-      Eventually.holds(
-          "a run to be pinned before it expires",
-          () ->
-              Ran.cutcheck("submit", good, "--suite", suite, server).exit() == 0
-                  && api.put("/v1/runs/good/pin", "").status() == 204);
+      assertThat(Ran.cutcheck("submit", good, "--suite", suite, server).exit()).isZero();
+      api.put("/v1/runs/good/pin", "").is(204);
       Ran.cutcheck("submit", good, "--suite", suite, server, "--batch=aged");
       Object[] ask = {"submit", "--suite", suite, server, "--batch=aged", "--wait"};
       assertThat(Ran.cutcheck(ask).exit()).isZero();
 
       Ran.cutcheck("submit", run("aged/bad", 1, ""), "--suite", suite, server, "--batch=aged");
-      Eventually.holds("the failure to expire", () -> api.get("/v1/runs/bad").status() == 404);
+      api.persist("/v1/runs/bad/checks/aged?wait=100").is(200);
+      brief.expire(
+          "--retention=5s", "the failure to expire", () -> api.get("/v1/runs/bad").status() == 404);
 
       Ran again = Ran.cutcheck(ask);
       // It keeps its statuses in the batch.

@@ -2,7 +2,6 @@ package io.cutcheck.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutcheck.testkit.Eventually;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +14,7 @@ class PassedRetentionTest {
 
   @Test
   void whatOnlyAnExpiredRunHasReachedStaysReached() throws Exception {
-    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1, "--retention-passed", "1s")) {
+    try (var cluster = TestCluster.up(folder.resolve("cluster"), 1)) {
       var team = new Team("t", folder, List.of("--server=" + cluster.servers()));
       Files.writeString(
           team.suite(), "[x]\nquery = 'possibly any(p.x for p in procs)'\nexpect = 'sometimes'\n");
@@ -31,8 +30,13 @@ class PassedRetentionTest {
             team.suite(),
             "--batch",
             team.batch(letter));
+        cluster
+            .api(0)
+            .persist("/v1/runs/" + runs.getFirst().getFileName() + "/checks/t?wait=100")
+            .is(200);
       }
-      Eventually.holds(
+      cluster.expire(
+          "--retention-passed=1s",
           "the passing runs to expire",
           () ->
               cluster

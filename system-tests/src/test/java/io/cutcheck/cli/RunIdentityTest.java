@@ -96,14 +96,15 @@ class RunIdentityTest {
 
   @Test
   void anExpiredRunIsNeitherReplacedByAnotherFromItsFolderNorCountedTwice() throws Exception {
-    try (var brief = TestCluster.up(folder.resolve("brief"), 1, "--retention-passed", "1s")) {
+    try (var brief = TestCluster.up(folder.resolve("brief"), 1)) {
       var own = new Team("pay", folder, List.of("--server=" + brief.servers()));
       Path work = run("g/work", ".");
       int[] exits = {3, 3, 0};
       for (int at = 0; at < exits.length; at++) {
         if (at > 0) {
-          Eventually.holds(
-              "the first run has expired",
+          brief.expire(
+              "--retention-passed=1s",
+              "the first run to expire",
               () -> brief.api(0).persist("/v1/batches/pay-g").json().path("expired").asInt() == 1);
         }
         run("g/work", at < 2 ? "." : "z");
@@ -116,32 +117,43 @@ class RunIdentityTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void anExpiredRunCountsOnceInAnotherEncodingOrSpelling(int first) throws Exception {
-    try (var brief =
-        TestCluster.up(folder.resolve("brief" + first), 1, "--retention-passed", "1s")) {
-      var own = new Team("pay", folder, List.of("--server=" + brief.servers()));
-      Path json = run("j" + first + "/seed-1", ".");
-      Path columns = json.resolveSibling("seed-1.copy");
-      Path respelled = json.resolveSibling("seed-1.bak");
-      assertThat(Ran.cutcheck("convert", json, "--to=columns", "--out", columns).exit()).isZero();
-      assertThat(Ran.cutcheck("convert", columns, "--to=jsonl", "--out", respelled).exit())
+  /** Each of three batches gets the forms in another order. */
+  @Test
+  void anExpiredRunCountsOnceInAnotherEncodingOrSpelling() throws Exception {
+    List<String> days = List.of("j0", "j1", "j2");
+    List<String> forms = List.of("", ".copy", ".bak");
+    for (String day : days) {
+      Path json = run(day + "/" + day + "-1", ".");
+      assertThat(Ran.cutcheck("convert", json, "--to=columns", "--out", json + ".copy").exit())
           .isZero();
-      var forms = new ArrayList<>(List.of(json, columns, respelled));
-      Collections.rotate(forms, -first);
-      for (Path form : forms) {
-        assertThat(own.submit("j", "", form, "--runs=2", "--fail-on-new").exit())
-            .as("%s", form)
-            .isEqualTo(3);
-        Eventually.holds(
-            "it has expired",
+      assertThat(
+              Ran.cutcheck("convert", json + ".copy", "--to=jsonl", "--out", json + ".bak").exit())
+          .isZero();
+    }
+    try (var brief = TestCluster.up(folder.resolve("forms"), 1)) {
+      var own = new Team("pay", folder, List.of("--server=" + brief.servers()));
+      for (int turn = 0; turn < forms.size(); turn++) {
+        for (int first = 0; first < days.size(); first++) {
+          String day = days.get(first);
+          Path form = folder.resolve(day, day + "-1" + forms.get((first + turn) % forms.size()));
+          assertThat(own.submit(day, "", form, "--runs=2", "--fail-on-new").exit())
+              .as("%s", form)
+              .isEqualTo(3);
+        }
+        Api api = brief.api(0);
+        brief.expire(
+            "--retention-passed=1s",
+            "each batch's one run to expire",
             () ->
-                brief.api(0).persist("/v1/batches/pay-j").json().path("expired").asInt() == 1
-                    && brief.api(0).persist("/v1/runs").json().path("runs").isEmpty());
+                days.stream()
+                        .map(day -> api.persist("/v1/batches/pay-" + day).json())
+                        .allMatch(batch -> batch.path("expired").asInt() == 1)
+                    && api.persist("/v1/runs").json().path("runs").isEmpty());
       }
-      Path other = run("j" + first + "/seed-2", ".");
-      assertThat(own.submit("j", "", other, "--runs=2", "--fail-on-new").exit()).isZero();
+      for (String day : days) {
+        Path other = run(day + "/" + day + "-2", ".");
+        assertThat(own.submit(day, "", other, "--runs=2", "--fail-on-new").exit()).isZero();
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -140,6 +141,22 @@ final class TestCluster implements AutoCloseable {
       int port = keeperPort() + n * ServerAddress.PORTS;
       Files.deleteIfExists(memory.resolve("cutcheck-keeper-127.0.0.1%3A" + port));
     }
+  }
+
+  /**
+   * Restarts the only node with a short retention, until the condition holds, and then without. A
+   * run is spared or cancelled if its time is up before its check ends, which would be a race.
+   */
+  void expire(String retentionFlag, String what, Callable<Boolean> hasExpired) throws IOException {
+    node(0).stop();
+    try (Machine brief = node(0).withFlags(retentionFlag)) {
+      brief.start();
+      awaitReady(0);
+      Eventually.holds(what, hasExpired);
+      brief.stop();
+    }
+    node(0).start();
+    awaitReady(0);
   }
 
   void awaitReady(int... indexes) {
