@@ -3,6 +3,8 @@
 import json
 import random
 import shutil
+import subprocess
+import tarfile
 import time
 
 import pytest
@@ -130,10 +132,47 @@ def test_one_whose_writer_was_killed_right_after_a_flush_is_spent(run, language,
     assert sealed_length(run, language) == 3
 
 
+def tape_of_4_0(base, blocks):
+    return b"\x89CTP\r\n\0\1" + (base << 24 | len(blocks)).to_bytes(16, "little") + blocks + bytes(99)
+
+
+def packed_by_python(run):
+    """The log in the tar that the client uploads, or None if it refuses."""
+    script = "import pathlib, sys, cutcheck.packing as it; it.pack(*map(pathlib.Path, sys.argv[1:]), [])"
+    done = subprocess.run([*run.drivers["python"][:-1], "-c", script, run.folder, run.scratch / "run.tar"], capture_output=True, text=True)
+    if done.returncode:
+        assert "DamagedLog" in done.stderr
+        return None
+    with tarfile.open(run.scratch / "run.tar") as tar:
+        assert tar.getnames() == ["run/a.cut"]
+        return tar.extractfile("run/a.cut").read()
+
+
+def test_a_writer_of_4_0_that_was_killed_before_it_committed_its_open_block_has_no_event(run, killed):
+    log, _, _ = killed
+    leave(run, log, tape_of_4_0(len(log) - 13, b""))
+    assert run.check().returncode == 0
+    assert values_of(run.lines()) == []
+    run.assert_audited()
+    assert packed_by_python(run) == log[:-13]
+
+
+def test_python_uploads_a_tape_of_4_0_as_the_commands_read_it(run, killed):
+    log, _, whole = killed
+    tape = tape_of_4_0(len(log), whole[len(log):])
+    for left in log, log + b"\x20\0\0", whole:
+        leave(run, left, tape)
+        assert packed_by_python(run) == whole
+    for damaged in (log, tape[:40]), (log[:-1], tape), (whole, tape_of_4_0(len(log) - 13, b"")):
+        leave(run, *damaged)
+        assert packed_by_python(run) is None
+        assert run.check().returncode == 2
+
+
 def test_a_tape_of_4_0_is_read_whole_and_its_sealing_is_refused_with_the_way_out(run, language, killed):
     log, _, whole = killed
     tail = whole[len(log):]
-    leave(run, log, b"\x89CTP\r\n\0\1" + (len(log) << 24 | len(tail)).to_bytes(16, "little") + tail + bytes(99))
+    leave(run, log, tape_of_4_0(len(log), tail))
     assert "cutcheck convert --to columns" in run.answers(language, ["seal"])[0]
     assert values_of(run.lines()) == [1, 2, 3]
     run.assert_audited()

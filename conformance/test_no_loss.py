@@ -8,6 +8,7 @@ import random
 import resource
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 from conftest import LANGUAGES, tell
@@ -192,6 +193,25 @@ def test_a_log_that_finds_no_descriptor_has_its_run_rejected(run, language):
         tell(driver, [say("open", "b")])
         assert driver.stdout.readline() != b"ok\n"
         driver.kill()
+    [mark] = run.folder.glob("b could not*")
+    assert mark.is_file() and not mark.is_symlink(), "every way to copy a folder must keep it"
+    assert "could not be started" in (done := run.check()).stdout + done.stderr and done.returncode == 2
+
+
+def test_so_has_one_that_knows_no_log_to_link_to_in_a_copy_without_symbolic_links(run, language):
+    run.play("go", [say("open", "a"), "close", "seal"])
+    other = run.folder
+    run.folder = run.scratch / "second"
+    with run.start(language, [say("open", "a"), "close"]) as driver:
+        assert [driver.stdout.readline() for _ in range(2)] == [b"ok\n"] * 2
+        shutil.rmtree(run.folder)
+        run.folder.mkdir()
+        shutil.copy(other / "a.cut", run.folder / "c.cut")
+        resource.prlimit(driver.pid, resource.RLIMIT_NOFILE, (3, 3))
+        tell(driver, [say("open", "b")])
+        assert driver.stdout.readline() != b"ok\n"
+        driver.kill()
+    run.folder = shutil.copytree(run.folder, run.scratch / "copy", ignore=lambda folder, names: [it for it in names if Path(folder, it).is_symlink()])
     assert "could not be started" in (done := run.check()).stdout + done.stderr and done.returncode == 2
 
 

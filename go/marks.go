@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -20,13 +21,13 @@ var (
 	ownMarksLock sync.Mutex
 )
 
-// makeMark fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one.
+// makeMark fails if the mark exists. Only the first way takes a descriptor, and an object store keeps no empty folder.
 func makeMark(mark, log string) bool {
 	file, err := os.OpenFile(mark, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err == nil {
 		_ = file.Close()
 	}
-	return err == nil || os.Link(log, mark) == nil || os.Symlink("nowhere", mark) == nil
+	return err == nil || syscall.Mknod(mark, syscall.S_IFREG|0o666, 0) == nil || os.Link(log, mark) == nil || os.Mkdir(mark, 0o777) == nil
 }
 
 func exists(path string) bool {

@@ -1,13 +1,13 @@
-# Each Java log needs one more descriptor
+# Each Java log needed one more descriptor
 
-**Open.** **Found by** an independent test of the libraries' fixes, which had caused it.
+**Found by** an independent test of the libraries' fixes, which had caused it.
 
-**How it showed.** With 1,024 descriptors, one JVM fails at its 339th column log, where 4.0 did at the 509th. It fails at the 509th JSON log, where 4.0 opened 512.
+**How it showed.** With 1,024 descriptors, one JVM failed at its 339th column log, where 4.0 did at the 509th. It failed at the 509th JSON log, where 4.0 opened 512.
 
-**Cause.** `Tape` and `JsonOutput` each keep a `RandomAccessFile` open only to learn the size.
+**Cause.** `Tape` and `JsonOutput` each kept a `RandomAccessFile` open only to learn the size. A stream's own channel could tell it, but closes the stream when a thread that logs is interrupted.
 
-**Fix.** None yet.
+**Fix.** Both use `AppendedFile`, which asks for the size and the file's identity by path. If the path leads elsewhere, it asks the channel on a thread that nobody interrupts.
 
-**Test.** `open-bugs/java-logs-need-a-descriptor-more` is expected to fail.
+**Test.** `ProcessLogTest.anOpenLogTakesOneDescriptorAndItsTapeAnother`. The test after it covers the second way.
 
-**Cost.** While it is open, such a program needs a higher `ulimit -n`.
+**Cost.** Each event looks up a path ([figures](../appended-tape.md#what-it-costs)). In a folder that was moved, each starts a thread.

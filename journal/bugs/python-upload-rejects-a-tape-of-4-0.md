@@ -1,13 +1,13 @@
-# Python's upload refuses a tape of 4.0
+# Python's upload refused a tape of 4.0
 
-**Open.** **Found by** an independent test of the libraries' fixes, which had caused it.
+**Found by** an independent test of the libraries' fixes, which had caused it.
 
-**How it showed.** A process on 4.0's library was killed. `submit` takes its folder, but the new `Client.upload` raises, and leaves its batch a rejection.
+**How it showed.** A process on 4.0's library was killed. `submit` took its folder, but the new `Client.upload` raised, and left its batch a rejection.
 
-**Cause.** `pack` joins each log with its tape, and `tape.join` raises for version 1.
+**Cause.** The refusal of version 1 was in `tape.join`, through which both sealing and packing pass. Only sealing needs it, since a writer of 4.0 would not notice that its tape was taken.
 
-**Fix.** None. Its author chose the refusal. The way out is to seal with 4.0's library, or to copy the folder with `cutcheck convert`.
+**Fix.** `tape.join` reads both versions by the commands' rules, and `tape.take` refuses.
 
-**Test.** `open-bugs/python-upload-rejects-a-tape-of-4-0` is expected to fail.
+**Test.** `test_python_uploads_a_tape_of_4_0_as_the_commands_read_it`, in `conformance/test_kills.py`.
 
-**Cost.** It hits a harness that is upgraded before the system under test.
+**Cost.** Fifteen lines.

@@ -202,13 +202,3 @@ def launcher_of(commit):
 
     need(lab.has_history(commit), f"this clone lacks the commit {commit}")
     return str(lab.launcher_of(commit))
-
-
-def python(program, *words, commit=None):
-    """Runs a program on the Python library, or on that of an older commit."""
-    if commit and not Path(commit).exists():
-        Path(commit).mkdir()
-        sources = subprocess.check_output(["git", "-C", REPOSITORY, "archive", commit, "python"])
-        subprocess.run(["tar", "-xf", "-", "-C", commit], input=sources, check=True)
-    library = Path(commit or REPOSITORY, "python").absolute()
-    return subprocess.run([sys.executable, "-B", "-c", program, *words], env={**ENV, "PYTHONPATH": str(library)}, capture_output=True, text=True, timeout=120)

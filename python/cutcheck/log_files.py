@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import stat
 import uuid
 from pathlib import Path
 
@@ -19,14 +20,18 @@ class Overtaken(OSError):
 
 
 def _make_mark(mark: Path, log: Path) -> None:
-    """Fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one."""
-    try:
-        mark.touch(exist_ok=False)
-    except OSError:
-        try:
-            os.link(log, mark)
-        except OSError:
-            mark.symlink_to("nowhere")
+    """Fails if the mark exists. Only the first way takes a descriptor, and an object store keeps no empty folder."""
+    for make in (lambda: mark.touch(exist_ok=False), lambda: os.mknod(mark, stat.S_IFREG | 0o666), lambda: os.link(log, mark)):
+        with contextlib.suppress(OSError, AttributeError):  # Not every system has mknod.
+            return make()
+    mark.mkdir()
+
+
+def remove_mark(mark: Path) -> None:
+    if mark.is_dir():
+        mark.rmdir()
+    else:
+        mark.unlink(missing_ok=True)
 
 
 def mark_incomplete(log):
@@ -70,7 +75,7 @@ def mark_unstarted(folder, name):
 def unmark_unstarted(folder, name):
     """For a log that has been started after all. What another program could not log stays lost."""
     if mark := _unstarted.pop((os.getpid(), folder, name), None):
-        mark.unlink(missing_ok=True)
+        remove_mark(mark)
 
 
 def require_complete(log):

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from .column_output import ColumnOutput
 from .json_output import JsonOutput
-from .log_files import Overtaken, mark_incomplete, mark_pending, mark_unstarted, require_complete, unmark_unstarted
+from .log_files import Overtaken, mark_incomplete, mark_pending, mark_unstarted, remove_mark, require_complete, unmark_unstarted
 from .manifest import seal_if_all_ended
 from .state import LoggedState, scalar, scalar_or_map
 
@@ -184,7 +184,7 @@ class ProcessLog:
                         step, arguments = self._steps.popleft()
                         step(*arguments)
                     while self._pending_marks and not self._steps:
-                        self._pending_marks.pop(0).unlink(missing_ok=True)
+                        remove_mark(self._pending_marks.pop(0))
                 except BaseException:
                     self._steps.clear()
                     raise

@@ -14,6 +14,8 @@ TAKEN = b"\xff"
 _MAGIC = b"\x89CTP\r\n\0\2"
 _OLDER_MAGIC = b"\x89CTP\r\n\0\1"
 _HEADER = struct.Struct("<8sQ")
+_OLDER_HEADER_BYTES = 24
+_OPEN = b"\4"
 _PREFIX = struct.Struct("<cI")
 _LENGTH = struct.Struct("<I")
 _FRAME = 8
@@ -43,9 +45,10 @@ def header_for(base: int) -> bytes:
 
 def read(log: Path) -> bytes:
     try:
-        return tape_of(log).read_bytes().rstrip(TAKEN)
+        tape = tape_of(log).read_bytes()
     except FileNotFoundError:
         return b""
+    return tape if tape.startswith(_OLDER_MAGIC) else tape.rstrip(TAKEN)
 
 
 def take(log: Path) -> bytes:
@@ -53,7 +56,9 @@ def take(log: Path) -> bytes:
     if tape_of(log).exists():
         with tape_of(log).open("ab") as file:
             file.write(TAKEN)
-    return read(log)
+    if (tape := read(log)).startswith(_OLDER_MAGIC):  # Its writer would not notice.
+        raise OSError(f"{tape_of(log)} is from cutcheck 4.0: seal its folder with that library, or copy it with `cutcheck convert --to columns`")
+    return tape
 
 
 def join(log: Path, file: BinaryIO, tape: bytes) -> tuple[int, bytes, int]:
@@ -61,11 +66,12 @@ def join(log: Path, file: BinaryIO, tape: bytes) -> tuple[int, bytes, int]:
     size = file.seek(0, os.SEEK_END)
     if not tape:
         return size, b"", 0
-    if tape.startswith(_OLDER_MAGIC):
-        raise OSError(f"{tape_of(log)} is from cutcheck 4.0: seal its folder with that library, or copy it with `cutcheck convert --to columns`")
-    if len(tape) < _HEADER.size or not tape.startswith(_MAGIC) or (base := _HEADER.unpack_from(tape)[1]) > size:
+    if len(tape) < _HEADER.size or not tape.startswith((_MAGIC, _OLDER_MAGIC)):
         raise DamagedLog(log)
-    blocks = _blocks_of(log, tape)
+    is_older = tape.startswith(_OLDER_MAGIC)
+    base, blocks = _content_of_older(log, tape) if is_older else (_HEADER.unpack_from(tape)[1], _blocks_of(log, tape))
+    if base > size:
+        raise DamagedLog(log)
     events = Block(blocks[-1][_FRAME:]).events_after if blocks else 0
     start = at = file.seek(max(base, _LOG_HEADER))
     shared = 0
@@ -73,9 +79,22 @@ def join(log: Path, file: BinaryIO, tape: bytes) -> tuple[int, bytes, int]:
         if shared == len(blocks) or frame + file.read(end - at - _FRAME) != blocks[shared]:
             if end != size:
                 raise DamagedLog(log)
+            if is_older and not blocks and file.read(1) == _OPEN:
+                break  # Its writer was killed before it committed that block, and the event with it.
             return size, b"", events  # The tape is spent.
         at, shared = end, shared + 1
     return base + at - start, b"".join(blocks[shared:]), events
+
+
+def _content_of_older(log: Path, tape: bytes) -> tuple[int, list[bytes]]:
+    base, committed = divmod(_HEADER.unpack_from(tape)[1], 1 << 24)
+    blocks, at, end = [], _OLDER_HEADER_BYTES, _OLDER_HEADER_BYTES + committed
+    while at + _FRAME <= end <= len(tape):
+        blocks.append(tape[at:at + _FRAME + _LENGTH.unpack_from(tape, at)[0]])
+        at += len(blocks[-1])
+    if at != end or end > len(tape):
+        raise DamagedLog(log)
+    return base, blocks
 
 
 def _blocks_of(log: Path, tape: bytes) -> list[bytes]:

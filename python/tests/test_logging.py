@@ -250,7 +250,7 @@ def test_a_log_that_could_not_be_started_has_its_run_rejected(tmp_path, start):
         check(run.folder, "possibly count(p.leader for p in procs) >= 2", strict=False)
 
 
-def test_nor_is_a_run_sealed_whose_log_found_no_file_descriptor(tmp_path):
+def test_so_has_one_that_found_no_file_descriptor(tmp_path):
     run = RunLog(tmp_path)
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
@@ -259,8 +259,10 @@ def test_nor_is_a_run_sealed_whose_log_found_no_file_descriptor(tmp_path):
             run.process("a")
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-    with pytest.raises(OSError, match="could not be started"):
-        run.close()
+    run.close()
+    assert "a could not be started" in json.loads((tmp_path / "manifest.json").read_text())["processes"]
+    with pytest.raises(CheckFailed, match="could not be started"):
+        check(run.folder, "possibly false", strict=False)
 
 
 def test_a_program_may_resume_the_log_that_it_could_not_start(tmp_path, suffix):

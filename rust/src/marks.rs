@@ -1,7 +1,6 @@
 //! The files that get a run rejected, since an event or a whole log is missing from it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process;
 use std::sync::{Mutex, PoisonError};
@@ -19,15 +18,38 @@ pub fn exists(path: &Path) -> bool {
     path.symlink_metadata().is_ok()
 }
 
-/// Fails if the mark exists. A link takes no descriptor, and a copy may skip a symbolic one.
+/// Fails if the mark exists. Only the first way takes a descriptor, and an object store keeps no
+/// empty folder.
 fn make(mark: &Path, log: &Path) -> bool {
     File::options()
         .write(true)
         .create_new(true)
         .open(mark)
         .is_ok()
+        || make_without_opening(mark)
         || fs::hard_link(log, mark).is_ok()
-        || symlink("nowhere", mark).is_ok()
+        || fs::create_dir(mark).is_ok()
+}
+
+#[cfg(target_os = "linux")]
+fn make_without_opening(file: &Path) -> bool {
+    use std::ffi::CString;
+    use std::os::raw::c_char;
+    use std::os::unix::ffi::OsStrExt;
+
+    extern "C" {
+        fn mknod(path: *const c_char, mode: u32, device: u64) -> i32;
+    }
+    const REGULAR_FILE: u32 = 0o100_666;
+    CString::new(file.as_os_str().as_bytes()).map_or(false, |path| {
+        // SAFETY: the path ends in a zero, and outlives the call.
+        unsafe { mknod(path.as_ptr(), REGULAR_FILE, 0) == 0 }
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+fn make_without_opening(_: &Path) -> bool {
+    false
 }
 
 pub fn mark_incomplete(log: &Path) {
@@ -70,7 +92,8 @@ pub fn unmark_unstarted(stem: &Path) {
         .iter()
         .position(|it| it.0 == process::id() && it.1 == stem)
     {
-        let _ = fs::remove_file(own.swap_remove(at).2);
+        let mark = own.swap_remove(at).2;
+        let _ = fs::remove_file(&mark).or_else(|_| fs::remove_dir(&mark));
     }
 }
 

@@ -2,10 +2,9 @@ package io.cutcheck.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutcheck.log.columns.AppendedFile;
 import io.cutcheck.log.columns.LogLock;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,13 +14,7 @@ import java.util.stream.Collectors;
 /** Appends JSON lines to a log file. */
 final class JsonOutput implements LogOutput {
   private final Path path;
-
-  /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final FileOutputStream out;
-
-  /** Tells the size, which the stream can't. */
-  private final RandomAccessFile file;
-
+  private final AppendedFile file;
   private final StringBuilder text = new StringBuilder();
 
   /** That of the file after this writer's last line. */
@@ -29,18 +22,12 @@ final class JsonOutput implements LogOutput {
 
   JsonOutput(Path path) throws IOException {
     this.path = path;
-    out = new FileOutputStream(path.toFile(), true);
-    try {
-      file = new RandomAccessFile(path.toFile(), "r");
-    } catch (IOException e) {
-      LogLock.close(path, out);
-      throw e;
-    }
+    file = new AppendedFile(path);
   }
 
   @Override
   public long replay(LoggedState state, ReceivedIds received) throws IOException {
-    if (file.length() == 0) {
+    if (file.size() == 0) {
       return -1;
     }
     return LogLock.changing(
@@ -119,41 +106,38 @@ final class JsonOutput implements LogOutput {
 
   @Override
   public boolean isLost() throws IOException {
-    return file.length() < length;
+    return file.size() < length;
   }
 
   @Override
   public void spoil() throws IOException {
-    out.write("this log lacks an event\n".getBytes(UTF_8));
+    byte[] line = "this log lacks an event\n".getBytes(UTF_8);
+    file.append(line, line.length);
   }
 
   @Override
   public void writeEnd(long events) throws IOException {
-    if (file.length() <= length) {
+    if (file.size() <= length) {
       append(Map.of("end", events));
     }
   }
 
   @Override
   public void close() throws IOException {
-    try {
-      LogLock.close(path, out);
-    } finally {
-      LogLock.close(path, file);
-    }
+    LogLock.close(path, file);
   }
 
   private void append(Map<String, ?> line) throws IOException {
     text.setLength(0);
     MiniJsonWriter.write(line, text);
     byte[] bytes = text.append('\n').toString().getBytes(UTF_8);
-    out.write(bytes);
+    file.append(bytes, bytes.length);
     length += bytes.length;
     requireOwn();
   }
 
   private void requireOwn() throws IOException {
-    if (file.length() != length) {
+    if (file.size() != length) {
       throw new IllegalStateException(path + " was sealed or resumed while it was being written");
     }
   }

@@ -22,8 +22,8 @@ final class Marks {
       try {
         Files.createLink(mark, log);
       } catch (IOException perhapsNoLog) {
-        // This comes last, since a copy may skip it.
-        Files.createSymbolicLink(mark, Path.of("nowhere"));
+        // This comes last, since an object store keeps no empty folder.
+        Files.createDirectory(mark);
       }
     }
   }

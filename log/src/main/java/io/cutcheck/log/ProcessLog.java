@@ -62,7 +62,7 @@ public final class ProcessLog implements AutoCloseable {
       UnstartedMark.leave(folder, name, e);
       throw e;
     }
-    UnstartedMark.takeBack(folder, name);
+    UnstartedMark.takeBack(path, name);
     try {
       this.initialState = LogValues.variables(initialState);
       long earlierEvents = file.replay(state, received);

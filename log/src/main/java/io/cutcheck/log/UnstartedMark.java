@@ -21,6 +21,9 @@ final class UnstartedMark {
   /** By a log's folder and name. */
   private static final Map<Path, Path> LEFT_BY_THIS_PROGRAM = new ConcurrentHashMap<>();
 
+  /** To link to, when there is no descriptor to list a folder with. */
+  private static volatile Path lastStarted;
+
   private UnstartedMark() {}
 
   static void leave(Path folder, String name, Throwable why) {
@@ -50,17 +53,21 @@ final class UnstartedMark {
     }
   }
 
-  /** For a log that has been started after all. What another program could not log stays lost. */
-  static void takeBack(Path folder, String name) {
-    Path mark = LEFT_BY_THIS_PROGRAM.remove(folder.toAbsolutePath().resolve(name));
+  /** For a log that has been started. What another program could not log stays lost. */
+  static void takeBack(Path log, String name) {
+    lastStarted = log;
+    Path mark = LEFT_BY_THIS_PROGRAM.remove(log.toAbsolutePath().resolveSibling(name));
     if (mark != null) {
       mark.toFile().delete();
     }
   }
 
   private static Optional<Path> anyLogIn(Path folder) {
-    return Stream.ofNullable(folder.toFile().list())
-        .flatMap(Stream::of)
+    String[] names = folder.toFile().list();
+    if (names == null) {
+      return Optional.ofNullable(lastStarted).filter(log -> folder.equals(log.getParent()));
+    }
+    return Stream.of(names)
         .map(folder::resolve)
         .filter(file -> file.toString().endsWith(LogEncoding.of(file).suffix))
         .findAny();

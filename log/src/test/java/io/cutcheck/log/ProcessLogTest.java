@@ -12,8 +12,10 @@ import io.cutcheck.trace.RunSource;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.trace.Traces;
 import io.cutcheck.trace.transcode.ToJson;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -418,6 +420,36 @@ class ProcessLogTest {
     open(folder, "a", Map.of("term", 1)).close();
     resume(folder, "a", Map.of("term", 0), "term", "term").close();
     assertThat(lines("a")).contains("restart");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anOpenLogTakesOneDescriptorAndItsTapeAnother() throws Exception {
+    try (RunLog run = create(folder)) {
+      run.process("a").set("x", 1);
+      List<Path> open = new ArrayList<>();
+      for (File descriptor : new File("/proc/self/fd").listFiles()) {
+        open.add(descriptor.getCanonicalFile().toPath());
+      }
+      assertThat(open)
+          .filteredOn(file -> file.startsWith(folder))
+          .hasSize(encoding == LogEncoding.COLUMNS ? 2 : 1);
+    }
+  }
+
+  @Test
+  void anInterruptedThreadMayLogToAFolderThatWasMoved() throws Exception {
+    ProcessLog log = open(scratch.resolve("before"), "a", Map.of());
+    log.set("x", 1);
+    Files.move(scratch.resolve("before"), folder, StandardCopyOption.REPLACE_EXISTING);
+    Thread.currentThread().interrupt();
+    log.set("x", 2);
+    log.set("x", 3);
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(read().events().count()).isEqualTo(3);
+    RunLog.seal(folder);
+    assertThatThrownBy(log::close).hasMessageContaining("replaced or deleted");
   }
 
   @Test

@@ -56,7 +56,7 @@ public final class IgnoredFiles {
         || LogName.isLog(path)
         || Tapes.isTape(path)
         || path.equals(Manifest.FILE)
-        || path.endsWith(Archive.LACKS_AN_EVENT)) {
+        || Archive.saysEventsAreMissing(path)) {
       return false;
     }
     try {

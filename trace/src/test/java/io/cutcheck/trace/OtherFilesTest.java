@@ -252,6 +252,19 @@ class OtherFilesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"b could not be started.jsonl", "a (unended 7f).jsonl.lacks-an-event"})
+  void soIsOneWhoseMarkIsAFolder(String mark) throws Exception {
+    Files.write(scratch.resolve("a.jsonl"), LOG);
+    Files.createDirectory(scratch.resolve(mark));
+    byte[] packed = tar(Map.of("run/a.jsonl", LOG, "run/" + mark + "/", new byte[0]));
+
+    for (RunSource run : List.of(RunSource.of(scratch), RunSource.ofTar("r", packed))) {
+      assertThatThrownBy(() -> Traces.read(run.ignoring(new IgnoredFiles(List.of("*")))))
+          .hasMessageContaining(mark + ": its log lacks an event");
+    }
+  }
+
   @Test
   void aLinkToALogAndTheTargetOfOneAreNoFurtherLogs() throws Exception {
     Files.createSymbolicLink(scratch.resolve("a.jsonl"), Files.write(scratch.resolve("raw"), LOG));

@@ -1,9 +1,7 @@
 package io.cutcheck.log.columns;
 
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -19,12 +17,7 @@ final class Tape implements Closeable {
 
   private static final int SIZE = 256 << 10;
 
-  /** Not a channel, which would close if a thread that logs were interrupted. */
-  private final FileOutputStream out;
-
-  /** Tells the size, which the stream can't. */
-  private final RandomAccessFile file;
-
+  private final AppendedFile file;
   private final ByteSink waiting = new ByteSink();
   private long size;
 
@@ -34,14 +27,7 @@ final class Tape implements Closeable {
 
   /** One for a log of that size. Its header comes with the first write. */
   Tape(Path log, long base) throws IOException {
-    Path path = Files.createFile(beside(log));
-    file = new RandomAccessFile(path.toFile(), "r");
-    try {
-      out = new FileOutputStream(path.toFile(), true);
-    } catch (IOException e) {
-      file.close();
-      throw e;
-    }
+    file = new AppendedFile(Files.createFile(beside(log)));
     ByteSink.WORDS.set(waiting.bytes, 0, MAGIC);
     ByteSink.WORDS.set(waiting.bytes, Long.BYTES, base);
     waiting.length = HEADER;
@@ -62,30 +48,28 @@ final class Tape implements Closeable {
 
   /** Writes what was added, with one system call. */
   void write() throws IOException {
-    out.write(waiting.bytes, 0, waiting.length);
+    file.append(waiting.bytes, waiting.length);
     size += waiting.length;
     waiting.length = 0;
   }
 
   /** Whether nobody has taken it. Whoever seals the log will then see all that was written. */
   boolean isOwn() throws IOException {
-    return file.length() == size;
+    return file.size() == size;
   }
 
   /** By how many bytes it is longer than this writer has made it. */
   long growth() throws IOException {
-    return file.length() - size;
+    return file.size() - size;
   }
 
   /** Writes what is no record. */
   void spoil() throws IOException {
-    out.write(new byte[HEADER]);
+    file.append(new byte[HEADER], HEADER);
   }
 
   @Override
   public void close() throws IOException {
-    try (file) {
-      out.close();
-    }
+    file.close();
   }
 }

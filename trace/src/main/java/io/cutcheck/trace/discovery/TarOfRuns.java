@@ -94,7 +94,7 @@ public final class TarOfRuns implements Closeable {
     }
     runs.computeIfAbsent(run, _ -> new ArrayList<>());
     int end = (header.isDirectory() ? path + "/" : path).indexOf('/', run.length() + 1);
-    if (end > 0 && Archive.isNameOfAPart(path.substring(0, end))) {
+    if (end > 0 && Archive.isNoNameForAFolder(path.substring(0, end))) {
       foldersLikeLogs.add("%.1024s".formatted(path.substring(0, end)) + Archive.LIKE_A_LOG);
     }
   }

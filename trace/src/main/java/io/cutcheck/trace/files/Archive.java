@@ -47,6 +47,9 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
   /** The name's ending of the file that a logging library leaves beside a faulty log. */
   public static final String LACKS_AN_EVENT = ".jsonl.lacks-an-event";
 
+  /** The same, in place of a log. */
+  static final String UNSTARTED = " could not be started.jsonl";
+
   private static final Pattern LIKE_COLUMNS = Pattern.compile("(?i)\\.cut(?![a-z])[^/]*\\z");
 
   /** That of a link equals its target's. */
@@ -207,7 +210,7 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
                   new LocalFile(Files.isSymbolicLink(child) ? child.toRealPath() : child)));
         } else if (isFolder && Files.isReadable(child)) {
           subfolders.put(path + "/", child);
-          if (prefix.isEmpty() && isNameOfAPart(path)) {
+          if (prefix.isEmpty() && isNoNameForAFolder(path)) {
             entries.add(new Entry(path + LIKE_A_LOG, 0, InputStream::nullInputStream));
           }
         } else if (matters(path)) {
@@ -233,6 +236,17 @@ public record Archive(List<Entry> entries, List<Entry> others, Closeable tar) im
     } catch (IOException e) {
       return e instanceof AccessDeniedException;
     }
+  }
+
+  /** Whether a folder at this path is noted, by {@link #LIKE_A_LOG}. */
+  public static boolean isNoNameForAFolder(String path) {
+    return isNameOfAPart(path) || saysEventsAreMissing(path);
+  }
+
+  /** Whether a logging library has left it. That is a folder if it could make no file. */
+  public static boolean saysEventsAreMissing(String path) {
+    String left = withoutMark(path);
+    return left.endsWith(LACKS_AN_EVENT) || left.endsWith(UNSTARTED);
   }
 
   /** Whether a file at this path would be a log or a manifest. */

@@ -99,8 +99,10 @@ public final class RunFiles implements Closeable {
       String shown = shown(entry.path());
       boolean isLog = LogName.isLog(entry.name());
       boolean atHome = entry.folder().equals(home);
-      if (standing != RunSource.Standing.STORED && entry.name().endsWith(Archive.LACKS_AN_EVENT)) {
-        malformed(shown, "its log lacks an event, since a call to log one has failed");
+      if (standing != RunSource.Standing.STORED && Archive.saysEventsAreMissing(entry.path())) {
+        malformed(
+            Archive.withoutMark(shown),
+            "its log lacks an event, since a call to log one has failed");
       } else if (!isLog && !(atHome && entry.name().equals(Manifest.FILE))) {
         ignored.add(entry);
       } else if (!atHome) {

@@ -10,8 +10,9 @@ import java.util.Optional;
  * What a tape says, in either of its versions.
  *
  * @param base the number of the log's bytes that its blocks follow
+ * @param isOf40 whether its writer appended a block to the log before it told the tape
  */
-record TapeContent(long base, byte[] blocks) {
+record TapeContent(long base, byte[] blocks, boolean isOf40) {
   static final int FRAME_BYTES = 8;
 
   /** No writer of either version has made a larger one. */
@@ -50,10 +51,12 @@ record TapeContent(long base, byte[] blocks) {
           ? Optional.empty()
           : Optional.of(
               new TapeContent(
-                  word >>> TAIL_BITS_OF_4_0, Arrays.copyOfRange(tape, HEADER_BYTES_OF_4_0, end)));
+                  word >>> TAIL_BITS_OF_4_0,
+                  Arrays.copyOfRange(tape, HEADER_BYTES_OF_4_0, end),
+                  true));
     }
     return magic == MAGIC && word >= 0
-        ? blocksIn(bytes.limit(lengthOf(tape))).map(blocks -> new TapeContent(word, blocks))
+        ? blocksIn(bytes.limit(lengthOf(tape))).map(blocks -> new TapeContent(word, blocks, false))
         : Optional.empty();
   }
 

@@ -226,7 +226,7 @@ public final class TarArchive {
       if (end > 0
           && end <= MOST_PATH_CHARS
           && foldersLikeLogs.size() <= Problem.MOST
-          && Archive.isNameOfAPart(path.substring(0, end))) {
+          && Archive.isNoNameForAFolder(path.substring(0, end))) {
         foldersLikeLogs.add(path.substring(0, end));
       }
     }
