@@ -7,7 +7,7 @@ Mutes, rewordings, late nights and runs that joined an old night each went round
 
 ## The rule
 
-A fingerprint that is resolved on a line is excused there by nothing, until a night that was **begun** later has failed on it. `GateDecision` asks that first.
+A fingerprint that is resolved on a line is excused there by nothing, until a night that was **begun** later has failed on it, in runs that no earlier night is known to have had. `GateDecision` asks that first.
 
 ## What was weighed
 
@@ -26,4 +26,4 @@ The price is that a night which was under way at the resolution does not reopen 
 Now only a later mute of that very issue lets the repetition pass.
 
 An independent test found that a mute for another line, made while the night was under way, counted as such a later mute. It must now have this line's own rate.
-[Old runs in a new batch](bugs/old-runs-in-a-new-batch-undo-a-resolution.md) still reopen a bug.
+It also reopened a bug with [old runs in a new batch](bugs/old-runs-in-a-new-batch-undo-a-resolution.md), so a night now keeps a sample of its failed runs.

@@ -1,24 +1,21 @@
-# Old runs in a new batch undo a resolution
+# Old runs in a new batch undid a resolution
 
-This bug is open.
+**Found by** an independent test of the fixes of resolutions.
 
-## Who found it
+**How it showed.** After `--resolve`, an earlier night's runs were gated again as a new batch. That failed, rightly, and opened the bug. Its real return then passed the next night.
 
-An independent test of the fixes of resolutions.
+**Cause.** A night counted as later than a resolution if its batch was made later, whatever its runs were.
 
-## How it showed
+**Fix.** A night keeps a sample of each fingerprint's runs, as hashes of their logs and their names without `@BATCH` (`RunSamples`). It does not open a resolved bug if its sample has a run that a night from before the resolution had.
 
-After `--resolve`, an earlier night's runs were gated again as a new batch. That failed, rightly, and opened the bug. Its real return then passed the next night.
+| also weighed | why not |
+| --- | --- |
+| the hash of the whole night's logs, which was built | it misses a part of a night, or one with further runs. And it takes fixed seeds under new names for old runs |
+| the position at which a run was first stored | a deleted run gets a new one, and so does `RUN@BATCH` under another batch |
 
-## Cause
+A harness with fixed seeds and fixed names sends what nobody can tell from old runs. Its nights fail until a person mutes the issue after one of them, which opens the bug. Without that exception no mute could end its alarms.
 
-A night counts as later than a resolution if its batch was made later, whatever its runs are.
+**Test.** `ResolutionsTest.oldRunsInANewBatchDoNotOpenIt` and `fixedSeedsFailEachNightUntilTheyAreMutedAfterThat`.
 
-## What was tried
-
-A night with the same hash of its logs as one from before the resolution did not reopen the bug. That mended the case in a unit test. But a harness with fixed seeds gives the very same logs each night
-while a bug is not fixed, as `LinesTest.aResolvedBugFailsInItsFirstRun` does. After a mistaken resolution its line would fail every night, and no mute could help. So it was taken out again.
-
-## Test
-
-`open-bugs/old-runs-in-a-new-batch-undo-a-resolution` is expected to fail.
+**Cost.** Up to 256 numbers in a night's row, or one for each fingerprint if that is more. A night with old and new failing runs leaves the bug resolved, so the next fails too.
+Old runs still count as new under other names, or if no night of the line's last 200 has sampled them, as when 4.0 recorded theirs.

@@ -82,6 +82,11 @@ final class PlayedCatalog {
     return Instant.parse("2027-01-04T00:00:00Z").plusSeconds(runs);
   }
 
+  /** The next runs are those that were added from that one on: the same names and logs. */
+  void repeatRunsFrom(int run) {
+    runs = run;
+  }
+
   Call now() {
     return Call.at(catalog.position());
   }

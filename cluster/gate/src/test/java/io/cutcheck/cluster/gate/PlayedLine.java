@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,7 +45,7 @@ final class PlayedLine {
     }
     var asked = new TreeMap<String, Night.Asked>();
     questions.forEach(name -> asked.put(name, new Night.Asked(name, "w", runs.size(), true)));
-    var whole = new BatchFailures(batches++, runs.size(), true, asked, failures, null);
+    var whole = new BatchFailures(batches++, runs.size(), true, asked, failures, null, Map.of());
     return BatchSize.shortfall(runs.size(), null, nights.reversed().stream()).isPresent()
         ? whole.cutShort()
         : whole;

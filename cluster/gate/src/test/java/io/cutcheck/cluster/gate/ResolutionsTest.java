@@ -18,9 +18,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A resolved bug is excused by nothing, until a night that was begun later has failed on it. */
+/** A resolved bug is excused by nothing, until a night with later runs has failed on it. */
 class ResolutionsTest {
   private final PlayedProject team = new PlayedProject();
   private final PlayedCatalog played = team.played;
@@ -178,6 +179,46 @@ class ResolutionsTest {
     played.gate(team.withLogs(team.send("n", MAIN, 10, 10), "seed"), MAIN);
     assertThat(played.digest("n").issues()).isEmpty();
     assertThat(played.digest("n").dormant()).hasSize(1);
+  }
+
+  /** The first is the whole night, then a part of it, and then it with clean runs. */
+  @ParameterizedTest
+  @CsvSource({"400, 200", "40, 20", "500, 200"})
+  void oldRunsInANewBatchDoNotOpenIt(int runs, int failing) throws Exception {
+    team.gate(MAIN, 400, 200);
+    team.resolve(0, null);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      played.repeatRunsFrom(0);
+      assertThat(team.gate(MAIN, runs, failing)).isOne();
+    }
+    played.repeatRunsFrom(1000);
+    assertThat(List.of(team.gate(PULL, 20, 5), team.gate(MAIN, 40, 20), team.gate(MAIN, 40, 20)))
+        .containsExactly(1, 1, 0);
+  }
+
+  @Test
+  void fixedSeedsFailEachNightUntilTheyAreMutedAfterThat() throws Exception {
+    team.gate(MAIN, 10, 3);
+    team.resolve(0, "main");
+    team.mute(0, false);
+    for (int night = 0; night < ReadRecords.MOST_NIGHTS + 10; night++) {
+      played.repeatRunsFrom(0);
+      assertThat(team.gate(MAIN, 10, 3)).as("night %d", night).isEqualTo(night < 2 ? 1 : 0);
+      if (night == 1) {
+        team.mute(0, false);
+      }
+    }
+  }
+
+  @Test
+  void theWholeNightKeepsAShardsReportOfItsReturnAndMeasuresIt() throws Exception {
+    team.gate(MAIN, 200, 20);
+    team.resolve(0, null);
+    assertThat(played.gate(team.send("n", MAIN, 20, 200, 20), MAIN)).isOne();
+    team.mute(0, false);
+    assertThat(played.gate(team.send("n", MAIN, 180, 200), MAIN)).isZero();
+    assertThat(List.of(team.gate(PULL, 200, 20), played.gate("n", MAIN), team.gate(PULL, 200, 90)))
+        .containsExactly(0, 0, 1);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
  * @param size how many runs it has, checked or not
  * @param asked by the questions' names
  * @param logs a hash of its runs' logs, or null
+ * @param samples each fingerprint's {@link RunSamples}, if they are known
  */
 public record BatchFailures(
     long batchId,
@@ -27,17 +28,18 @@ public record BatchFailures(
     boolean whole,
     Map<String, Night.Asked> asked,
     NightFailures runs,
-    String logs) {
+    String logs,
+    Map<Fingerprint, List<Integer>> samples) {
   /** A short batch closes no question. */
   public BatchFailures cutShort() {
     var open = new TreeMap<>(asked);
     open.replaceAll((_, it) -> new Night.Asked(it.question(), it.wording(), it.decided(), false));
-    return new BatchFailures(batchId, size, false, open, runs, logs);
+    return new BatchFailures(batchId, size, false, open, runs, logs, samples);
   }
 
   /** What it takes of the heap, roughly. */
   public int bytes() {
-    return 1000 + 300 * asked.size() + runs.fingerprints().size() * (1000 + runs.runs() / 4);
+    return 6000 + 300 * asked.size() + runs.fingerprints().size() * (1000 + runs.runs() / 4);
   }
 
   /** Whether an earlier night's question is one of these, as it is worded now. */
@@ -81,7 +83,8 @@ public record BatchFailures(
               runs.count(print),
               isNews.test(print),
               runs.example(print),
-              runs.exampleVersion(print));
+              runs.exampleVersion(print),
+              samples.get(print));
       failures.add(isWithheld.test(print) ? failure.asWithheld() : failure);
     }
     return new Night(

@@ -17,6 +17,7 @@ import io.cutcheck.view.digest.BatchResults;
 import io.cutcheck.view.digest.DigestAccumulator;
 import io.cutcheck.view.digest.RunTraits;
 import io.cutcheck.view.digest.VerdictSummary;
+import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.Subjects;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,6 +68,7 @@ public final class BatchTally {
   private final ContentHash content = new ContentHash();
   private final String contentHash;
   private final UnknownStrings unknownStrings = new UnknownStrings();
+  private final List<Integer> runHashes = new ArrayList<>();
   private boolean doubted;
 
   /** It names so many runs in each group. */
@@ -121,6 +123,7 @@ public final class BatchTally {
     doubted |= warning != null;
     accumulator.add(
         new RunTraits(run.name(), run.events(), tags.shared(run.tags())), verdicts, warning);
+    runHashes.add(run.hash());
     accumulator.addPeaks(run.name(), results.peaks());
     if (run.setAside()) {
       accumulator.notice(Kind.UNCHECKED, "set aside, because its job keeps failing", run.name());
@@ -179,6 +182,7 @@ public final class BatchTally {
           question.name(),
           new Night.Asked(question.name(), QuestionHash.of(question), decided, closed));
     }
+    NightFailures failures = accumulator.failures(row.name(), version.shown());
     return new Counted(
         row,
         accumulator.digest(row.name(), version.shown()),
@@ -188,8 +192,9 @@ public final class BatchTally {
             rest.members(),
             true,
             asked,
-            accumulator.failures(row.name(), version.shown()),
-            rest.logs()),
+            failures,
+            rest.logs(),
+            RunSamples.of(failures, runHashes)),
         doubted || !unknownStrings.inEveryRun().isEmpty(),
         rest.inDoubt(),
         contentHash);

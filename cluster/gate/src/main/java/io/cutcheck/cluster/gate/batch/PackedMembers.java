@@ -7,9 +7,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** A page's runs on their way from a keeper. Most end alike, so each outcome is sent once. */
-public record PackedMembers(List<SharedOutcome> outcomes, List<PackedMember> members) {
+/**
+ * A page's runs on their way from a keeper. Most end alike, so each outcome is sent once.
+ *
+ * @param hashes those of the members; null if 4.0 has answered
+ */
+public record PackedMembers(
+    List<SharedOutcome> outcomes, List<PackedMember> members, List<Integer> hashes) {
   /** All that a run may share with others. Its results have no peaks. */
   public record SharedOutcome(
       boolean expired,
@@ -40,14 +46,16 @@ public record PackedMembers(List<SharedOutcome> outcomes, List<PackedMember> mem
       Map<Integer, Long> peaks = run.results() == null ? Map.of() : run.results().peaks();
       members.add(new PackedMember(run.name(), run.events(), run.tags(), peaks, place));
     }
-    return new PackedMembers(List.copyOf(places.keySet()), members);
+    return new PackedMembers(
+        List.copyOf(places.keySet()), members, runs.stream().map(ReadMembers.Run::hash).toList());
   }
 
   List<ReadMembers.Run> unpacked() {
-    return members.stream().map(this::unpacked).toList();
+    return IntStream.range(0, members.size()).mapToObj(this::unpacked).toList();
   }
 
-  private ReadMembers.Run unpacked(PackedMember member) {
+  private ReadMembers.Run unpacked(int at) {
+    PackedMember member = members.get(at);
     SharedOutcome its = outcomes.get(member.outcome);
     return new ReadMembers.Run(
         member.name,
@@ -57,7 +65,8 @@ public record PackedMembers(List<SharedOutcome> outcomes, List<PackedMember> mem
         its.warnings,
         withPeaks(its.results, member.peaks),
         its.setAside,
-        its.failures);
+        its.failures,
+        hashes == null ? RunSamples.UNKNOWN : hashes.get(at));
   }
 
   private static Results withPeaks(Results results, Map<Integer, Long> peaks) {

@@ -66,6 +66,7 @@ public record ReadMembers(
    *
    * @param tags each as {@code key=value}
    * @param results null if the batch has not asked it this version
+   * @param hash for {@link RunSamples}
    */
   public record Run(
       String name,
@@ -75,7 +76,8 @@ public record ReadMembers(
       List<String> warnings,
       Results results,
       boolean setAside,
-      List<Failure> failures) {
+      List<Failure> failures,
+      int hash) {
     public Map<String, String> tagsByKey() {
       var byKey = new TreeMap<String, String>();
       tags.stream().map(tag -> tag.split("=", 2)).forEach(tag -> byKey.put(tag[0], tag[1]));
@@ -195,6 +197,7 @@ public record ReadMembers(
         member.warnings(),
         result == null ? null : result.results(),
         result != null && result.setAside(),
-        failures);
+        failures,
+        failures.isEmpty() ? RunSamples.UNKNOWN : RunSamples.hashOf(name, hashOfLogs(member)));
   }
 }

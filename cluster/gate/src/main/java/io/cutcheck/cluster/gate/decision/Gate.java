@@ -19,8 +19,13 @@ import java.util.function.Predicate;
  *
  * @param answer what the exit code follows from
  * @param byLine the same without {@code --since}
+ * @param toldOfReturn whether an earlier gate of the batch has failed on a resolved bug
  */
-public record Gate(BatchFailures tonight, NightComparison answer, NightComparison byLine) {
+public record Gate(
+    BatchFailures tonight,
+    NightComparison answer,
+    NightComparison byLine,
+    Predicate<Bug> toldOfReturn) {
   /**
    * @param line the batch's line or base, with the nights that precede the batch
    */
@@ -32,13 +37,14 @@ public record Gate(BatchFailures tonight, NightComparison answer, NightCompariso
     Predicate<Bug> resolved = bug -> bugs.forbids(bug, rates);
     var byLine = new NightComparison(tonight, line, bugs, mutes, resolved, known);
     if (since.isEmpty()) {
-      return new Gate(tonight, byLine, byLine);
+      return new Gate(tonight, byLine, byLine, bugs::hasToldOfReturn);
     }
     RecordedLine other = RecordedLine.of(List.of(vouchedFor(since.get())));
     return new Gate(
         tonight,
         new NightComparison(tonight, other, new LineBugs(other, known), mutes, resolved, known),
-        byLine);
+        byLine,
+        bugs::hasToldOfReturn);
   }
 
   /** Whoever names a batch accepts all its failures, whichever version has remembered that gate. */
@@ -60,9 +66,14 @@ public record Gate(BatchFailures tonight, NightComparison answer, NightCompariso
     return answer.prints().stream().anyMatch(answer::isAlarming);
   }
 
-  /** What a line records. It withholds the news that the gate has not failed on. */
+  /**
+   * What a line records. It withholds the news that the gate has not failed on, but takes back no
+   * report of a return.
+   */
   public Night night() {
     return tonight.night(
-        answer::issueOf, byLine::isNews, it -> byLine.isNews(it) && !answer.isAlarming(it));
+        answer::issueOf,
+        byLine::isNews,
+        it -> byLine.isNews(it) && !answer.isAlarming(it) && !toldOfReturn.test(tonight.bugOf(it)));
   }
 }

@@ -3,6 +3,7 @@ package io.cutcheck.cluster.gate.decision;
 import io.cutcheck.cluster.catalog.gate.Night;
 import io.cutcheck.cluster.common.NameRule;
 import io.cutcheck.cluster.gate.batch.BatchFailures;
+import io.cutcheck.cluster.gate.batch.RunSamples;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ public final class NightCheck {
             .seen()
             .allMatch(it -> prints.contains(List.of(it.question(), it.key(), it.fingerprint())))
         && (night.logs() == null || night.logs().length() <= LONGEST_LABEL)
+        && night.seen().allMatch(it -> it.sample().size() <= RunSamples.MOST_OF_A_FINGERPRINT)
         && night.issueRuns().size() <= prints.size()
         && names.allMatch(it -> it == null || it.length() <= NameRule.LONGEST + LONGEST_LABEL);
   }

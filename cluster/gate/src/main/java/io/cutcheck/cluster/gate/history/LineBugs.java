@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /**
  * Which bugs a line has open, and their allowances. It follows the stored facts in their order: a
  * night opens what it reports and closes what it lists, and a resolution closes what it names. What
- * is resolved stays so, in every wording, until a night that was begun later fails on it.
+ * is resolved stays so, in every wording, until a night with later runs fails on it.
  */
 public final class LineBugs {
   private static final BinaryOperator<Resolution> LATER =
@@ -46,8 +46,11 @@ public final class LineBugs {
   /** The ids of the fingerprints that were resolved after the batch's own night was recorded. */
   private final Set<String> resolvedLater = new HashSet<>();
 
-  /** The resolved bugs that this batch or an earlier attempt has failed on, and when that began. */
+  /** The bugs that a batch has failed on and left resolved, and when the first such batch began. */
   private final Map<Bug, Long> toldSince = new HashMap<>();
+
+  /** The resolved bugs that a gate of this very batch has failed on. */
+  private final Set<Bug> toldByOwn = new HashSet<>();
 
   private final NightRates own;
   private final KnownIssues known;
@@ -78,7 +81,8 @@ public final class LineBugs {
     if (own != null) {
       own.bugs().stream()
           .filter(bug -> state(bug) == State.RESOLVED && tellsOfReturn(own, bug))
-          .forEach(bug -> toldSince.putIfAbsent(bug, own.night().begunAt()));
+          .forEach(toldByOwn::add);
+      toldByOwn.forEach(bug -> toldSince.putIfAbsent(bug, own.night().begunAt()));
     }
     byNight
         .tailMap(number)
@@ -106,7 +110,7 @@ public final class LineBugs {
     night.bugs().forEach(bug -> records.put(bug, record(bug)));
     for (Bug bug : night.bugs()) {
       if (state(bug) == State.RESOLVED && tellsOfReturn(night, bug)) {
-        if (night.reports(bug)) {
+        if (night.reports(bug) && (hasLaterRuns(night, bug) || isMutedAfter(night, bug))) {
           records.put(bug, record(bug).closed(State.ABSENT));
           resolved.remove(idOf(bug));
         } else {
@@ -124,6 +128,23 @@ public final class LineBugs {
   private boolean tellsOfReturn(NightRates night, Bug bug) {
     return (night.reportsAsNews(bug) || night.isRetried(bug))
         && !(resolutions.get(idOf(bug)) instanceof Resolution it && !it.precedes(night.night()));
+  }
+
+  /** A run that a night from before the resolution has had is no later for being sent again. */
+  private boolean hasLaterRuns(NightRates night, Bug bug) {
+    Set<Integer> sample = Set.copyOf(night.sampleOf(bug));
+    return !(resolutions.get(idOf(bug)) instanceof Resolution resolution)
+        || nights.values().stream()
+            .map(NightRates::night)
+            .filter(it -> !resolution.precedes(it))
+            .flatMap(Night::seen)
+            .flatMap(it -> it.sample().stream())
+            .noneMatch(sample::contains);
+  }
+
+  /** Fixed seeds give the same runs again. Only a person can say that these are new ones. */
+  private boolean isMutedAfter(NightRates night, Bug bug) {
+    return known.mutedAt(bug, name) > night.night().begunAt();
   }
 
   private static BugRecord after(BugRecord before, long number, NightRates night) {
@@ -189,6 +210,11 @@ public final class LineBugs {
         && known.mutedAt(bug, name) <= toldSince.getOrDefault(bug, Long.MAX_VALUE);
   }
 
+  /** Whether an earlier gate of the batch, such as a shard's, has failed on this one's return. */
+  public boolean hasToldOfReturn(Bug bug) {
+    return toldByOwn.contains(bug);
+  }
+
   /** Whether it was open until it was resolved, and this night is the first to bear that out. */
   public boolean isConfirmedAsFixed(Bug bug, NightRates next) {
     return justResolved.contains(bug) && next.wouldShow(bug) && !next.bugs().contains(bug);
@@ -237,9 +263,9 @@ public final class LineBugs {
         && (rates.other().runs() == 0 || rates.other().equals(rates.one()));
   }
 
-  /** Whether it is resolved, or an absence has closed it and no night has had it since. */
+  /** Whether it is resolved, or an absence has closed it, and no night has had it since. */
   public boolean hasEnded(Bug bug) {
-    return state(bug) == State.RESOLVED
+    return state(bug) == State.RESOLVED && !toldSince.containsKey(bug)
         || state(bug) == State.ABSENT
             && nights.descendingMap().values().stream()
                 .filter(it -> it.bugs().contains(bug) || it.closes(bug))

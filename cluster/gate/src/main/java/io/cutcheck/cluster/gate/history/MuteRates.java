@@ -103,7 +103,7 @@ public final class MuteRates {
         (it, runs) ->
             failures.add(
                 new Night.Reported(
-                    it.question(), it.wording(), it.key(), "", "", runs, false, null, null)));
+                    it.question(), it.wording(), it.key(), "", "", runs, false, null, null, null)));
     return new Night(
         night.batchId(),
         night.batch(),

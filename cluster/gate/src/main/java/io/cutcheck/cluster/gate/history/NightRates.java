@@ -79,6 +79,11 @@ public final class NightRates {
     return reports(bug) && reported.get(bug).news();
   }
 
+  /** Some of the runs that have a bug which it reports. */
+  List<Integer> sampleOf(Bug bug) {
+    return reported.get(bug).sample();
+  }
+
   boolean withholds(Bug bug) {
     return seen.containsKey(bug) && !reports(bug);
   }

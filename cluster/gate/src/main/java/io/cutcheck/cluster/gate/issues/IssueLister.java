@@ -249,6 +249,7 @@ public final class IssueLister {
       }
     }
     long id = byVersion.getFirst().batchId();
-    return new Failed(byVersion, new BatchFailures(id, all.runs(), true, asked, all, null));
+    return new Failed(
+        byVersion, new BatchFailures(id, all.runs(), true, asked, all, null, Map.of()));
   }
 }
