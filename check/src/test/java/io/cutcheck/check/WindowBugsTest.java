@@ -30,6 +30,13 @@ class WindowBugsTest {
   private static final List<String> CLASSES =
       List.of(
           "Tiling",
+          "SlidingCondition",
+          "SlidingTerm",
+          "SlidingLeaf",
+          "OpenPart",
+          "Rises",
+          "CaseOrder",
+          "CliqueBound",
           "PureEvents",
           "WindowCheck",
           "WindowEvents",

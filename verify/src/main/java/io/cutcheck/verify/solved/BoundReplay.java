@@ -56,7 +56,8 @@ final class BoundReplay implements Consumer<Inference> {
     this(instance, PairProbes.of(instance, meter), meter);
   }
 
-  private BoundReplay(Instance instance, Exclusions exclusions, Meter meter) {
+  /** Only the solutions that keep to these exclusions count. */
+  BoundReplay(Instance instance, Exclusions exclusions, Meter meter) {
     this.instance = instance;
     this.meter = meter;
     this.exclusions = exclusions;

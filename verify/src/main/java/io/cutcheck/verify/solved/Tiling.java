@@ -26,12 +26,16 @@ public final class Tiling {
   /** A narrower tile takes another's place if it saves one in so many events. */
   private static final int WORTH_RESTRICTING = 8;
 
+  private static final int FREE_MISSES = 4;
+  private static final int MOST_DOUBLINGS = 5;
+
   /**
-   * The splits from {@code from} up to {@code to} are still to be made in it. Its condition is null
-   * until it has been written out. A new tile of one that has just been restricted {@code waits}:
-   * restricting at every other split builds far fewer terms.
+   * The splits from {@code from} up to {@code to} are still to be made in it. It has its condition
+   * in at most one form: none until that has been written out, then a sliding one, which it shares,
+   * and a term once it is split by events of the checker's own.
    */
-  private record Tile(GroundTerm condition, CutInterval cuts, int from, int to, boolean waits) {}
+  private record Tile(
+      SlidingCondition sliding, GroundTerm condition, CutInterval cuts, int from, int to) {}
 
   private final Derivation.SolvedWindows step;
   private final Function<CutInterval, GroundTerm> writer;
@@ -42,8 +46,16 @@ public final class Tiling {
   private int mostSplitsWritten = Integer.MAX_VALUE;
   private long widestLeafWritten = Long.MAX_VALUE;
 
+  private final CliqueBound cliques;
+  private int missesInARow;
+  private int windowsToSkip;
+
   private Tiling(
-      Function<CutInterval, GroundTerm> writer, Derivation.SolvedWindows step, Meter meter) {
+      Function<CutInterval, GroundTerm> writer,
+      CutInterval cuts,
+      Derivation.SolvedWindows step,
+      Meter meter) {
+    this.cliques = new CliqueBound(cuts.order(), meter);
     this.writer = writer;
     this.step = step;
     this.meter = meter;
@@ -62,8 +74,8 @@ public final class Tiling {
     if (!Arrays.stream(step.splits()).allMatch(cuts.order()::isEvent)) {
       throw new InvalidStep("a window begins at an event that the run does not have");
     }
-    var tiling = new Tiling(writer, step, meter);
-    tiling.open.push(new Tile(null, cuts, 0, step.splits().length, false));
+    var tiling = new Tiling(writer, cuts, step, meter);
+    tiling.open.push(new Tile(null, null, cuts, 0, step.splits().length));
     Optional<int[]> found = Optional.empty();
     while (found.isEmpty() && !tiling.open.isEmpty()) {
       found = tiling.closeOrSplit(tiling.open.pop());
@@ -71,15 +83,38 @@ public final class Tiling {
     return found;
   }
 
-  private Optional<int[]> closeOrSplit(Tile given) {
-    CutInterval cuts = given.cuts;
-    GroundTerm wider = given.condition != null ? given.condition : writtenOut(given);
-    if (wider == null || given.waits && given.to - given.from > 2) {
-      split(given, false);
+  private Optional<int[]> closeOrSplit(Tile tile) {
+    boolean isWindow = tile.from == tile.to;
+    if (tile.sliding != null && isWindow) {
+      tile.sliding.moveTo(tile.cuts);
+      return isRefutedByCliques(tile)
+          ? Optional.empty()
+          : narrowAndClose(OpenPart.of(tile.sliding.root, meter), tile);
+    }
+    GroundTerm wider =
+        tile.sliding != null || tile.condition != null ? tile.condition : writtenOut(tile);
+    if (wider == null) {
+      split(tile);
       return Optional.empty();
     }
-    GroundTerm condition = restricted(wider, cuts);
-    for (boolean narrows = given.condition == null || given.from == given.to; narrows; ) {
+    return narrowAndClose(isWindow ? restricted(wider, tile.cuts) : wider, tile);
+  }
+
+  /** Each miss in a row doubles the windows that then go straight to the solver. */
+  private boolean isRefutedByCliques(Tile window) {
+    if (!window.sliding.root.isOpen() || windowsToSkip-- > 0) {
+      return window.sliding.root.max == 0;
+    }
+    boolean isRefuted = cliques.refutes(window.sliding.root, window.cuts);
+    missesInARow = isRefuted ? 0 : missesInARow + 1;
+    windowsToSkip = (1 << Math.clamp(missesInARow - FREE_MISSES, 0, MOST_DOUBLINGS)) - 1;
+    return isRefuted;
+  }
+
+  private Optional<int[]> narrowAndClose(GroundTerm given, Tile tile) {
+    GroundTerm condition = given;
+    CutInterval cuts = tile.cuts;
+    for (boolean narrows = true; narrows && !(condition instanceof GroundTerm.Constant); ) {
       CutInterval fewer = PureEvents.narrow(condition, cuts, meter);
       narrows = fewer.width() < cuts.width() - cuts.width() / WORTH_RESTRICTING;
       cuts = narrows ? fewer : cuts;
@@ -87,16 +122,17 @@ public final class Tiling {
     }
     if (condition instanceof GroundTerm.Constant(long value)) {
       return value == 0 ? Optional.empty() : Optional.of(cuts.lower());
-    }
-    var tile = new Tile(condition, cuts, given.from, given.to, false);
-    if (tile.from == tile.to && cuts.width() / 2 <= step.widest()) {
+    } else if (tile.from < tile.to) {
+      split(new Tile(new SlidingCondition(condition, cuts, meter), null, cuts, tile.from, tile.to));
+      return Optional.empty();
+    } else if (cuts.width() / 2 <= step.widest()) {
       try {
         return WindowCheck.trueCut(condition, cuts, meter);
       } catch (Gates.Overfull _) {
         // Its halves may fit.
       }
     }
-    split(tile, true);
+    split(new Tile(null, condition, cuts, tile.from, tile.to));
     return Optional.empty();
   }
 
@@ -126,16 +162,16 @@ public final class Tiling {
     }
   }
 
-  private void split(Tile tile, boolean waits) {
+  private void split(Tile tile) {
     int middle = (tile.from + tile.to) >>> 1;
     int event = tile.from < tile.to ? step.splits()[middle] : middleOfWidestProcess(tile.cuts);
     int next = Math.min(middle + 1, tile.to);
     tile.cuts
         .with(meter, event)
-        .ifPresent(it -> open.push(new Tile(tile.condition, it, next, tile.to, waits)));
+        .ifPresent(it -> open.push(new Tile(tile.sliding, tile.condition, it, next, tile.to)));
     tile.cuts
         .without(meter, event)
-        .ifPresent(it -> open.push(new Tile(tile.condition, it, tile.from, middle, waits)));
+        .ifPresent(it -> open.push(new Tile(tile.sliding, tile.condition, it, tile.from, middle)));
   }
 
   private static int middleOfWidestProcess(CutInterval cuts) {

@@ -20,7 +20,7 @@ final class WindowCheck {
   private static final int STEPS_PER_SOLVER_STEP = 12;
 
   /** The solver divides its effort between its methods, so it starts afresh with ever more. */
-  private static final long FIRST_EFFORT = 800_000;
+  static final long FIRST_EFFORT = 800_000;
 
   // There is one objective, so the wide sums of an "or" are taken one by one, if they are few.
   private static final int WIDE = 16;
@@ -73,14 +73,7 @@ final class WindowCheck {
     long wanted = Math.subtractExact(level, objective.constant());
     var replay = new BoundReplay(instance, meter);
     for (long effort = FIRST_EFFORT; effort < Long.MAX_VALUE / 8; effort *= 4) {
-      Maximiser.Result result =
-          Maximiser.solve(
-              instance,
-              replay.exclusions(),
-              wanted,
-              effort,
-              replay,
-              steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
+      Maximiser.Result result = solve(instance, replay, wanted, effort, meter);
       if (replay.excludes(wanted)) {
         return Optional.empty();
       } else if (result.best().isPresent()) {
@@ -94,6 +87,17 @@ final class WindowCheck {
       replay = replay.afresh();
     }
     throw new CheckerLimitReached("the solver gave neither a proof nor a cut");
+  }
+
+  static Maximiser.Result solve(
+      Instance instance, BoundReplay replay, long wanted, long effort, Meter meter) {
+    return Maximiser.solve(
+        instance,
+        replay.exclusions(),
+        wanted,
+        effort,
+        replay,
+        steps -> meter.charge(STEPS_PER_SOLVER_STEP * steps));
   }
 
   private static int addends(GroundTerm conjunct) {
