@@ -160,6 +160,9 @@ final class CaseOrder {
     if (done[process] >= state) {
       return true;
     }
+    if (waiting.size() == 2 * done.length) {
+      throw new IllegalStateException("the order of events has a cycle");
+    }
     waiting.add(process);
     waiting.add(state);
     return false;

@@ -68,7 +68,8 @@ class SweepTest {
                   ? RandomRuns.withHistory(seed, 2, 60)
                   : RandomRuns.withHistory(seed, 4, 20))
               .trace();
-      ClockSkew skew = seed % 2 == 0 ? ClockSkew.UNBOUNDED : new RandomHistoryQueries(seed).skew();
+      ClockSkew wanted = ClockSkew.parse(seed % 3 == 0 ? "inf" : Integer.toString(seed % 7));
+      ClockSkew skew = new Fitter(trace).skewFault(wanted).isEmpty() ? wanted : ClockSkew.UNBOUNDED;
       return new Sample(seed, trace, skew, new BruteForce(trace, skew).cuts());
     }
 
@@ -123,8 +124,8 @@ class SweepTest {
       CutInterval window = anyWindow(piece, random);
       sliding.moveTo(window);
       GroundTerm open = OpenPart.of(root, meter);
-      List<Rise> ups = Rises.of(root, true, run, meter);
-      List<Rise> downs = Rises.of(root, false, run, meter);
+      List<Rise> ups = risesOf(root, true, run);
+      List<Rise> downs = risesOf(root, false, run);
       var values = new LongSummaryStatistics();
       for (int[] cut : sample.in(window)) {
         long value = Restriction.of(term, run, cut, cut, meter).min();
@@ -214,6 +215,14 @@ class SweepTest {
               .orElse(window);
     }
     return window;
+  }
+
+  private static List<Rise> risesOf(SlidingTerm term, boolean high, Run run) {
+    try {
+      return Rises.of(term, high, run, Meter.unlimited());
+    } catch (Rises.TooMany _) {
+      return List.of(new Rise(term.max - term.min, List.of(StateRanges.ANY)));
+    }
   }
 
   private static long weightAt(List<Rise> rises, int[] cut) {
