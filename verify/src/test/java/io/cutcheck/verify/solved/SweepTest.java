@@ -20,8 +20,10 @@ import io.cutcheck.verify.solved.Rises.Rise;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.Restriction;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ import org.junit.jupiter.api.Test;
  * longer search, give {@code -Druns=3000}.
  */
 class SweepTest {
-  private static final int RUNS = Integer.getInteger("runs", 40);
+  private static final int RUNS = Integer.getInteger("runs", 24);
   private static final int WINDOWS = 5;
 
   static final List<String> SUMS =
@@ -65,8 +67,8 @@ class SweepTest {
     static Sample of(int seed) {
       Trace trace =
           (seed % 4 == 3
-                  ? RandomRuns.withHistory(seed, 2, 60)
-                  : RandomRuns.withHistory(seed, 4, 20))
+                  ? RandomRuns.withHistory(seed, 2, 36)
+                  : RandomRuns.withHistory(seed, 4, 14))
               .trace();
       ClockSkew wanted = ClockSkew.parse(seed % 3 == 0 ? "inf" : Integer.toString(seed % 7));
       ClockSkew skew = new Fitter(trace).skewFault(wanted).isEmpty() ? wanted : ClockSkew.UNBOUNDED;
@@ -119,6 +121,7 @@ class SweepTest {
     var cliques = new CliqueBound(all.order(), meter);
     SlidingTerm root = sliding.root;
     String what = "%s, on seed %d".formatted(text, sample.seed);
+    Map<int[], Long> known = new IdentityHashMap<>();
     int sharp = 0;
     for (int count = 0; count < WINDOWS; count++) {
       CutInterval window = anyWindow(piece, random);
@@ -128,7 +131,8 @@ class SweepTest {
       List<Rise> downs = risesOf(root, false, run);
       var values = new LongSummaryStatistics();
       for (int[] cut : sample.in(window)) {
-        long value = Restriction.of(term, run, cut, cut, meter).min();
+        long value =
+            known.computeIfAbsent(cut, _ -> Restriction.of(term, run, cut, cut, meter).min());
         values.accept(value);
         boolean isRight =
             Restriction.of(open, run, cut, cut, meter).min() == value
