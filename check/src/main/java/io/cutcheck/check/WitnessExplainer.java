@@ -4,6 +4,7 @@ import io.cutcheck.check.WitnessMinimizer.Witness;
 import io.cutcheck.detect.normal.NormalForm;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Modality;
 import io.cutcheck.query.Outcome;
 import io.cutcheck.query.Query;
@@ -98,9 +99,20 @@ public record WitnessExplainer(
     Expr predicate =
         query.predicate().hasTabularForm() ? query.predicate() : NormalForm.preparedFor(query);
     List<Expr> parts = predicate instanceof Expr.And and ? and.operands() : List.of(predicate);
-    return query.modality() == Modality.POSSIBLY
-        ? minimize(cut, at -> parts.stream().allMatch(at::isTrue))
-        : new Witness(cut, List.of());
+    if (query.modality() != Modality.POSSIBLY) {
+      return new Witness(cut, List.of());
+    }
+    Meter meter = Meter.of(steps(), safePoint);
+    CutEvaluator evaluator = evaluator(cut, meter);
+    List<Predicate<int[]>> tests =
+        Lists.map(
+            parts,
+            part ->
+                JoinedValues.hasPairs(part)
+                    ? at -> joined.isTrue(at, part, hints, meter)
+                    : at -> evaluator.at(at).isTrue(part));
+    return new WitnessMinimizer(ordered, at -> Lists.all(tests, it -> it.test(at)), meter)
+        .minimize(cut);
   }
 
   Witness minimize(int[] cut, Predicate<CutEvaluator> test) {

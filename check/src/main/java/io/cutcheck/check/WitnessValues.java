@@ -23,7 +23,8 @@ record WitnessValues(CutEvaluator evaluator, JoinedValues joined, int[] cut, Met
     return expr instanceof Expr.Conditional it
             && !it.condition().hasTabularForm()
             && UnboundNames.of(it.condition()).isEmpty()
-        ? branchOf(joined.isTrue(cut, it.condition(), meter) ? it.then() : it.otherwise())
+        ? branchOf(
+            joined.isTrue(cut, it.condition(), List.of(), meter) ? it.then() : it.otherwise())
         : expr;
   }
 }

@@ -4,6 +4,7 @@ import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Expr;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
+import io.cutcheck.query.proof.Binding;
 import io.cutcheck.verify.join.JoinChecker;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import java.util.List;
@@ -33,16 +34,25 @@ public record JoinedValues(JoinChecker joins, ClockSkew skew) {
   /**
    * A condition that has no graph and reads no name from outside. It may throw {@link OutOfSteps}.
    */
-  public boolean isTrue(int[] cut, Expr condition, Meter meter) {
-    return new WitnessCheck(joins, skew, List.of(), meter).isTrue(condition, cut);
+  public boolean isTrue(int[] cut, Expr condition, List<Binding> hints, Meter meter) {
+    return new WitnessCheck(joins, skew, hints, meter).isTrue(condition, cut);
+  }
+
+  /** Whether it has no graph, and some aggregate of it is over pairs of messages or events. */
+  public static boolean hasPairs(Expr expr) {
+    return !expr.hasTabularForm() && expr.descendants().anyMatch(JoinedValues::isOverPairs);
   }
 
   private static boolean isTotalOfPairs(Expr expr) {
     return expr instanceof Expr.Aggregate total
         && total.fold() != Expr.Fold.ANY
         && total.fold() != Expr.Fold.ALL
-        && total
-                .descendants()
+        && isOverPairs(total);
+  }
+
+  private static boolean isOverPairs(Expr expr) {
+    return expr instanceof Expr.Aggregate
+        && expr.descendants()
                 .filter(Expr.Aggregate.class::isInstance)
                 .flatMap(it -> ((Expr.Aggregate) it).clauses().stream())
                 .filter(it -> accumulates(it.domain()))

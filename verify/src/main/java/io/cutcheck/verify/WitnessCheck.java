@@ -21,6 +21,9 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   private static final long FEW_STEPS = 2_000_000;
   private static final long FEW_STEPS_AN_EVENT = 10;
 
+  /** On pairs of messages or events the join is several times quicker. */
+  private static final long FEWER_STEPS_AN_EVENT = 2;
+
   /** Why the cut is no witness, if it is none. */
   Optional<String> fault(Expr predicate, int[] cut) {
     if (predicate.hasTabularForm()) {
@@ -32,7 +35,7 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
                       : evaluated(predicate, cut, meter));
     }
     try {
-      return evaluated(predicate, cut, firstTurn());
+      return evaluated(predicate, cut, firstTurn(predicate));
     } catch (OutOfSteps _) {
       return evaluated(new Expr.BooleanLiteral(true, predicate.span()), cut, meter)
           .or(
@@ -46,7 +49,7 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   /** The cut must be consistent, and the predicate have no form with generators. */
   boolean isTrue(Expr predicate, int[] cut) {
     try {
-      return evaluator(cut, firstTurn()).isTrue(predicate);
+      return evaluator(cut, firstTurn(predicate)).isTrue(predicate);
     } catch (OutOfSteps _) {
       return joined(predicate, cut).orElseGet(() -> evaluator(cut, meter).isTrue(predicate));
     }
@@ -62,8 +65,9 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
     };
   }
 
-  private Meter firstTurn() {
-    return meter.share(FEW_STEPS + FEW_STEPS_AN_EVENT * joins.clocks().run().events());
+  private Meter firstTurn(Expr predicate) {
+    long perEvent = JoinedValues.hasPairs(predicate) ? FEWER_STEPS_AN_EVENT : FEW_STEPS_AN_EVENT;
+    return meter.share(FEW_STEPS + perEvent * joins.clocks().run().events());
   }
 
   private CutEvaluator evaluator(int[] cut, Meter steps) {
@@ -77,14 +81,13 @@ record WitnessCheck(JoinChecker joins, ClockSkew skew, List<Binding> hints, Mete
   /** Nothing if the join gives up. */
   private Optional<Boolean> joined(Expr predicate, int[] cut) {
 
+    long steps = meter.remaining() / 3 * (JoinedValues.hasPairs(predicate) ? 2 : 1);
     try {
       return Optional.of(
           joins
               .only(cut, skew, meter)
               .flatMap(
-                  box ->
-                      joins.trueCut(
-                          predicate, box, JoinPlan.AS_WRITTEN, meter.share(meter.remaining() / 3)))
+                  box -> joins.trueCut(predicate, box, JoinPlan.AS_WRITTEN, meter.share(steps)))
               .isPresent());
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       return Optional.empty();

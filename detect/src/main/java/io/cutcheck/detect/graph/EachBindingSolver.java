@@ -17,15 +17,16 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.trace.Events;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -82,7 +83,7 @@ public final class EachBindingSolver {
     if (removeThoseWithBottlenecks(unsettled, proofs)) {
       methods.add("join");
     }
-    for (IntList members : unsettled) {
+    for (IntList members : unsettled.stream().sorted().toList()) {
       context.meter().charge(STEPS_PER_BINDING);
       Decision decision =
           substitution
@@ -139,7 +140,7 @@ public final class EachBindingSolver {
 
   /** Those that are false at the full cut, each as a {@link Derivation.OfBinding} names it. */
   private Set<IntList> openBindings() {
-    Set<IntList> open = new TreeSet<>();
+    Set<IntList> open = new HashSet<>();
     List<Expr.Clause> clauses =
         Filters.added(bindings.clauses(), List.of(new Expr.Not(bindings.body(), bindings.span())));
     int[] end = context.order().greatest();
@@ -153,7 +154,7 @@ public final class EachBindingSolver {
             new StringCodes(context.trace()),
             context.meter(),
             row -> {
-              IntArrayList members = new IntArrayList();
+              IntArrayList members = new IntArrayList(2 * bindings.clauses().size());
               row.addMembers(members);
               add(members, open);
             })) {
@@ -181,24 +182,14 @@ public final class EachBindingSolver {
     Reachability reachability = context.reachability(meter);
     IntArrayList needed = new IntArrayList();
     IntArrayList excluded = new IntArrayList();
+    IntArrayList members = new IntArrayList();
     Consumer<RowCursor> settle =
         row -> {
-          IntArrayList members = new IntArrayList();
+          members.clear();
           row.addMembers(members);
           row.limits(order.events(), needed, excluded);
           meter.charge(STEPS_PER_MATCH + (long) needed.size() * excluded.size());
-          if (open.contains(members)
-              && needed
-                  .intStream()
-                  .allMatch(
-                      first ->
-                          excluded
-                              .intStream()
-                              .allMatch(
-                                  last ->
-                                      first != last
-                                          && GraphContext.isNoLater(
-                                              reachability, order.events(), first, last)))) {
+          if (open.contains(members) && allPrecede(needed, excluded, reachability)) {
             open.remove(members);
             if (before <= FEW_BINDINGS) {
               var steps =
@@ -223,6 +214,20 @@ public final class EachBindingSolver {
     }
 
     return open.size() < before;
+  }
+
+  private boolean allPrecede(IntList needed, IntList excluded, Reachability reachability) {
+    Events events = context.order().events();
+    for (int i = 0; i < needed.size(); i++) {
+      for (int j = 0; j < excluded.size(); j++) {
+        int first = needed.getInt(i);
+        int last = excluded.getInt(j);
+        if (first == last || !GraphContext.isNoLater(reachability, events, first, last)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** These columns keep a row from standing for a range of states. */

@@ -21,7 +21,6 @@ final class CandidateInterval {
   private CausalFuture future;
   int startRank;
   int endRank;
-  long explored;
 
   CandidateInterval(StepFunction holds, EventOrder order) {
     this.holds = holds;
@@ -65,18 +64,12 @@ final class CandidateInterval {
     return order.events().event(holds.process(), holds.start(begun));
   }
 
-  /** Whether this track's candidate starts before the other's ends, in every schedule. */
-  boolean startsBeforeEndOf(CandidateInterval other) {
-    if (startRank == EventOrder.BEFORE || other.endRank == EventOrder.AFTER) {
-      return true;
-    }
+  /** What follows from the candidate's start, which is an event. */
+  CausalFuture future() {
     if (future == null) {
       future = new CausalFuture(order, start());
     }
-    int before = future.nextRank();
-    boolean included = future.includes(other.end());
-    explored += future.nextRank() - before;
-    return included;
+    return future;
   }
 
   /** The false stretch that lasts to the end of an exhausted track. */

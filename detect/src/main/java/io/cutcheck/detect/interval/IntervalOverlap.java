@@ -1,7 +1,9 @@
 package io.cutcheck.detect.interval;
 
 import io.cutcheck.detect.formula.StepFunction;
+import io.cutcheck.detect.order.CausalFuture;
 import io.cutcheck.detect.order.EventOrder;
+import io.cutcheck.detect.order.Timeline;
 import io.cutcheck.query.Schedule;
 import io.cutcheck.query.meter.Meter;
 import java.util.ArrayList;
@@ -26,14 +28,23 @@ public final class IntervalOverlap {
 
   public record Avoided(Supplier<Schedule> schedule) implements Result {}
 
+  private static final int EVENTS_PER_EXPLORED = 32;
+
   private final CandidateInterval[] tracks;
   private CandidateInterval exhausted;
 
   private final Meter meter;
   private long charged;
+  private final EventOrder order;
+
+  /** Null until the futures have been explored for one in so many events. */
+  private Timeline timeline;
+
+  private long explored;
 
   private IntervalOverlap(EventOrder order, List<StepFunction> conditions, Meter meter) {
     this.meter = meter;
+    this.order = order;
     this.tracks =
         conditions.stream()
             .map(holds -> new CandidateInterval(holds, order))
@@ -63,17 +74,13 @@ public final class IntervalOverlap {
     IntervalOverlap overlap = new IntervalOverlap(order, conditions, meter);
     List<Passage> passages = new ArrayList<>();
     while (passages.size() < most
-        && overlap.explored() <= (long) most * order.openCount()
+        && overlap.explored <= (long) most * order.openCount()
         && overlap.settle()) {
       passages.add(overlap.passage());
       CandidateInterval endsFirst = overlap.tracks[0];
       overlap.eliminate(endsFirst, endsFirst);
     }
     return passages;
-  }
-
-  private long explored() {
-    return Arrays.stream(tracks).mapToLong(track -> track.explored).sum();
   }
 
   /** Whether there are candidates left when none can be eliminated. */
@@ -87,7 +94,6 @@ public final class IntervalOverlap {
   }
 
   private void chargeExplored() {
-    long explored = explored();
     meter.charge(explored - charged + tracks.length);
     charged = explored;
   }
@@ -113,19 +119,54 @@ public final class IntervalOverlap {
   }
 
   private boolean eliminateByFuture() {
+    CandidateInterval endsFirst = tracks[0];
+    CandidateInterval startsLast = tracks[0];
+    for (CandidateInterval track : tracks) {
+      endsFirst = track.endRank < endsFirst.endRank ? track : endsFirst;
+      startsLast = track.startRank > startsLast.startRank ? track : startsLast;
+    }
+    // This pair nearly always does it, and then nothing need be sorted.
+    if (eliminates(startsLast, endsFirst)) {
+      return true;
+    }
     CandidateInterval[] byStart = tracks.clone();
     Arrays.sort(
         byStart, Comparator.comparingInt((CandidateInterval track) -> track.startRank).reversed());
     Arrays.sort(tracks, Comparator.comparingInt(track -> track.endRank));
     for (CandidateInterval ending : tracks) {
       for (CandidateInterval starting : byStart) {
-        if (starting != ending && !starting.startsBeforeEndOf(ending)) {
-          eliminate(ending, starting);
+        if (eliminates(starting, ending)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private boolean eliminates(CandidateInterval starting, CandidateInterval ending) {
+    if (starting == ending || startsBeforeEnd(starting, ending)) {
+      return false;
+    }
+    eliminate(ending, starting);
+    return true;
+  }
+
+  /** Whether the one candidate starts before the other ends, in every schedule. */
+  private boolean startsBeforeEnd(CandidateInterval starting, CandidateInterval ending) {
+    if (starting.startRank == EventOrder.BEFORE || ending.endRank == EventOrder.AFTER) {
+      return true;
+    }
+    if (timeline == null && explored > order.openCount() / EVENTS_PER_EXPLORED) {
+      timeline = order.timeline();
+    }
+    if (timeline != null && timeline.until(starting.start()) < timeline.since(ending.end())) {
+      return true;
+    }
+    CausalFuture future = starting.future();
+    int before = future.nextRank();
+    boolean included = future.includes(ending.end());
+    explored += future.nextRank() - before;
+    return included;
   }
 
   private void eliminate(CandidateInterval track, CandidateInterval by) {

@@ -51,13 +51,16 @@ public final class JoinSolver {
   private final ClusterClocks clusters;
   private final RunIndexes indexes;
   private final long stepsForEarlierMatch;
+  private final long stepsOnWideCases;
 
   /** The order must be a whole run's, not a slice. */
   public JoinSolver(EventOrder order, RunIndexes indexes) {
-    this(order, indexes, EngineLimits.stepsForEarlierMatch(order.events().count()));
+    this(order, indexes, EngineLimits.stepsForEarlierMatch(order.events().count()), Long.MAX_VALUE);
   }
 
-  private JoinSolver(EventOrder order, RunIndexes indexes, long stepsForEarlierMatch) {
+  private JoinSolver(
+      EventOrder order, RunIndexes indexes, long stepsForEarlierMatch, long stepsOnWideCases) {
+    this.stepsOnWideCases = stepsOnWideCases;
     this.stepsForEarlierMatch = stepsForEarlierMatch;
     this.order = order;
     this.indexes = indexes;
@@ -66,7 +69,12 @@ public final class JoinSolver {
 
   /** A solver that does not look for an earlier match. */
   public JoinSolver stoppingAtFirstMatch() {
-    return new JoinSolver(order, indexes, 0);
+    return new JoinSolver(order, indexes, 0, stepsOnWideCases);
+  }
+
+  /** A solver that soon gives up once a case depends on many processes. */
+  public JoinSolver forShortTurn() {
+    return new JoinSolver(order, indexes, stepsForEarlierMatch, EngineLimits.STEPS_ON_WIDE_CASES);
   }
 
   /** Looks at all consistent cuts. */
@@ -113,7 +121,10 @@ public final class JoinSolver {
     return list(clauses, columns, new CutRange(least, greatest), false, codes, meter, action);
   }
 
-  /** The same for the clauses of a {@code for}, at all cuts. A cut need not have their messages. */
+  /**
+   * The same for the clauses of a {@code for}, at all cuts. A cut need not have their messages. It
+   * may leave out matches that some schedule avoids.
+   */
   public boolean listBindings(
       List<Expr.Clause> clauses, List<Expr> columns, Meter meter, Consumer<RowCursor> action) {
     CutRange all = new CutRange(order.least(), order.greatest());
@@ -201,7 +212,9 @@ public final class JoinSolver {
 
       CutBounds bounds =
           new CutBounds(order, indexes, range.get().least(), range.get().greatest(), meter);
-      JoinContext context = new JoinContext(order, indexes, columns, bounds, meter);
+      JoinContext context =
+          new JoinContext(order, indexes, columns, bounds, meter)
+              .allowingWideCases(stepsOnWideCases);
       return new JoinExecution(alternative, context, stepsForEarlierMatch).run(modality);
     } catch (OutOfSteps _) {
       return new JoinResult.Unfinished();

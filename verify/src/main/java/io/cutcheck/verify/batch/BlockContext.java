@@ -45,7 +45,10 @@ public final class BlockContext {
   /** For a name that only numbers some values, how many those are. */
   public Map<Name, Integer> domainSizes = Map.of();
 
-  /** Those of them that stand for their messages whether or not the cut has these. */
+  /**
+   * Those of them that a {@code for} binds. They stand for their messages whether or not the cut
+   * has these, and only the cases that every schedule passes matter.
+   */
   public List<Name> fixedMessages = List.of();
 
   /** Each operator is done with it before it calls another. */

@@ -154,6 +154,35 @@ public final class CaseCuts {
     return true;
   }
 
+  /**
+   * Keeps the rows that one schedule passes: that which goes by ticks, and then by rank. Where it
+   * misses a case, it misses all parts of it too.
+   */
+  public void keepThoseOnSchedule(RowBatch batch) {
+    load(batch);
+    int count = 0;
+    for (int row = 0; row < batch.size; row++) {
+      long entered = -1;
+      long left = Long.MAX_VALUE;
+      for (int range = 0; range < from.length; range++) {
+        int first = context.first[processes[range][row]];
+        if (raises(range, row)) {
+          entered = Math.max(entered, placeInSchedule(first + from[range][row] - 1));
+        }
+        if (caps(range, row)) {
+          left = Math.min(left, placeInSchedule(first + to[range][row]));
+        }
+      }
+      kept[count] = row;
+      count += entered < left ? 1 : 0;
+    }
+    batch.keep(kept, count);
+  }
+
+  private long placeInSchedule(int event) {
+    return (long) order.order.lastTickBefore(event) << Integer.SIZE | context.run.rank(event);
+  }
+
   /** The states that the row's cuts have got to at least. They need not be a cut. */
   public int[] leastStates(int row) {
     int[] states = lower.clone();

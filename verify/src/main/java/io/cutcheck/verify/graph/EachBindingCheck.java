@@ -7,6 +7,7 @@ import io.cutcheck.query.Tabular;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Binding;
 import io.cutcheck.query.proof.Derivation;
+import io.cutcheck.verify.join.YieldedRow;
 import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
@@ -15,14 +16,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Settles claims about {@code for ...: definitely P}. The checker lists the bindings itself. Every
@@ -32,7 +30,7 @@ public final class EachBindingCheck {
   private static final int STEPS_PER_BINDING = 200;
   private static final int STEPS_PER_ROW = 40;
   private static final long JOIN_STEPS_PER_BINDING = 100_000;
-  private static final long JOIN_STEPS_PER_EVENT = 10;
+  private static final long JOIN_STEPS_PER_EVENT = 2;
 
   private final Tabular.ForEach form;
   private final Expr predicate;
@@ -110,9 +108,12 @@ public final class EachBindingCheck {
   }
 
   private static IntList numbersOf(List<CutEvaluator.BoundMember> names) {
-    return IntArrayList.toList(
-        names.stream()
-            .flatMapToInt(it -> IntStream.of(it.member(), hasFixedState(it) ? it.state() : 0)));
+    IntList numbers = new IntArrayList(2 * names.size());
+    for (CutEvaluator.BoundMember name : names) {
+      numbers.add(name.member());
+      numbers.add(hasFixedState(name) ? name.state() : 0);
+    }
+    return numbers;
   }
 
   private static boolean hasFixedState(CutEvaluator.BoundMember name) {
@@ -141,18 +142,16 @@ public final class EachBindingCheck {
         steps.keySet().containsAll(open.keySet())
             && open.values().stream().limit(1).allMatch(it -> written(it).isPresent());
     long share = scope.meter().remaining() / 4;
-    Set<IntList> passed =
-        open.size() <= 1 && hasSteps
-            ? Set.of()
-            : withBottlenecks(
-                hasSteps
-                    ? Math.min(
-                        share,
-                        JOIN_STEPS_PER_BINDING * open.size()
-                            + JOIN_STEPS_PER_EVENT * scope.run().events())
-                    : 3 * share);
+    if (open.size() > 1 || !hasSteps) {
+      removeThoseWithBottlenecks(
+          hasSteps
+              ? Math.min(
+                  share,
+                  JOIN_STEPS_PER_BINDING * open.size()
+                      + JOIN_STEPS_PER_EVENT * scope.run().events())
+              : 3 * share);
+    }
     return open.entrySet().stream()
-        .filter(it -> !passed.contains(it.getKey()))
         .allMatch(
             it ->
                 isUnavoidable(
@@ -160,11 +159,11 @@ public final class EachBindingCheck {
   }
 
   /**
-   * Some bindings whose predicate is true throughout cuts that every schedule passes: each event
-   * that those need is before each that they lack.
+   * Closes some bindings whose predicate is true throughout cuts that every schedule passes: each
+   * event that those need is before each that they lack.
    */
-  private Set<IntList> withBottlenecks(long mostSteps) {
-    Set<IntList> passed = new HashSet<>();
+  private void removeThoseWithBottlenecks(long mostSteps) {
+    IntList members = new IntArrayList();
     CheckScope share = scope.within(mostSteps);
     CheckScope.EventOrdering ordering = share.ordering();
     try {
@@ -178,27 +177,32 @@ public final class EachBindingCheck {
                 CutInterval.whole(share.order()),
                 share.meter(),
                 row -> {
-                  IntList members =
-                      IntArrayList.toList(LongStream.of(row.values).mapToInt(Math::toIntExact));
+                  members.clear();
+                  for (long value : row.values) {
+                    members.add(Math.toIntExact(value));
+                  }
                   share.meter().charge(STEPS_PER_ROW);
-                  if (open.containsKey(members)
-                      && row.needed
-                          .intStream()
-                          .allMatch(
-                              first ->
-                                  row.excluded
-                                      .intStream()
-                                      .allMatch(
-                                          last ->
-                                              first != last && ordering.isNoLater(first, last)))) {
-                    passed.add(members);
+                  if (open.containsKey(members) && isBottleneck(row, ordering)) {
+                    open.remove(members);
                   }
                 });
       }
     } catch (OutOfSteps | CheckerLimitReached | ArithmeticException _) {
       // The others are tried one by one.
     }
-    return passed;
+  }
+
+  private static boolean isBottleneck(YieldedRow row, CheckScope.EventOrdering ordering) {
+    for (int i = 0; i < row.needed.size(); i++) {
+      int first = row.needed.getInt(i);
+      for (int j = 0; j < row.excluded.size(); j++) {
+        int last = row.excluded.getInt(j);
+        if (first == last || !ordering.isNoLater(first, last)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** The open bindings are known, and a filter's aggregates would be worked out at every cut. */

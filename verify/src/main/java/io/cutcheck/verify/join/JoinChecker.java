@@ -70,7 +70,8 @@ public record JoinChecker(RunColumns columns, RunClocks clocks, BlockContext.Siz
 
   /**
    * The same for the {@linkplain FormulaBuilder#projectNames bindings} of a {@code for}. Its
-   * messages are bound once and for all, so a cut need not have them.
+   * messages are bound once and for all, so a cut need not have them. It may leave out cases that
+   * some schedule avoids.
    */
   public void listBindings(
       List<Expr.Clause> clauses, CutInterval box, Meter meter, Consumer<YieldedRow> action) {

@@ -139,6 +139,9 @@ final class OuterNest extends LoopNest {
 
   /** The exact order is dear, so it waits while halving can still tell a name's values apart. */
   private long[] examine(RowBatch batch, ObjIntConsumer<RowBatch> decided) {
+    if (!context.fixedMessages.isEmpty()) {
+      cuts.keepThoseOnSchedule(batch);
+    }
     narrow(batch);
     filter.accept(batch);
     values.forEach(value -> value.evaluate(batch));

@@ -52,6 +52,9 @@ public final class JoinContext {
   /** The names that stand for their messages whether or not the cut has these. */
   List<BoundName> fixedMessages = List.of();
 
+  /** The steps that are left once a case has been split by many processes. */
+  long stepsOnWideCases = Long.MAX_VALUE;
+
   /** The names of each nest of loops, for the plan. */
   final List<List<JoinPlan.Name>> loops = new ArrayList<>();
 
@@ -79,9 +82,17 @@ public final class JoinContext {
     this.meter = meter;
   }
 
-  /** For the names of a {@code for}, which are bound once and for all. */
+  /**
+   * For the names of a {@code for}, which are bound once and for all. Only the cases that every
+   * schedule passes then matter.
+   */
   public JoinContext fixingMessages(List<BoundName> names) {
     fixedMessages = names;
+    return this;
+  }
+
+  public JoinContext allowingWideCases(long steps) {
+    stepsOnWideCases = steps;
     return this;
   }
 

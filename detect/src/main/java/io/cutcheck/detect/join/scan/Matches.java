@@ -91,6 +91,29 @@ final class Matches {
     batch.keep(kept, count);
   }
 
+  /** A quick part of that, which keeps the cases that the order's own schedule passes. */
+  void dropCasesOffSchedule(Batch batch) {
+    int count = 0;
+    for (int row = 0; row < batch.size(); row++) {
+      kept[count] = row;
+      count += rankOf(batch, row) < firstExcludedRank(batch, row) ? 1 : 0;
+    }
+    context.meter.charge(2L * batch.size() * batch.windows().length);
+    batch.keep(kept, count);
+  }
+
+  private int firstExcludedRank(Batch batch, int row) {
+    int rank = Integer.MAX_VALUE;
+    for (int window : batch.windows()) {
+      int process = batch.column(window)[row];
+      int to = batch.column(window + 2)[row];
+      if (to < bounds.greatest(process)) {
+        rank = Math.min(rank, context.ranks[context.order.events().event(process, to + 1)]);
+      }
+    }
+    return rank;
+  }
+
   /** A test of a state that a case needs against one that it excludes. */
   private interface PairTest {
     boolean test(int process, int needed, int otherProcess, int excluded);

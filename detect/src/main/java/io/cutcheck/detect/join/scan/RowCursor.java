@@ -69,8 +69,18 @@ public final class RowCursor {
             action.accept(this);
           }
         };
+    Stage onSchedule =
+        cases -> {
+          none.dropCasesOffSchedule(cases);
+          narrowing.push(cases);
+        };
     var goal =
-        new Halving.Goal(narrowing, new Filter(scope, conditions), true, columns, Halving.PARTS);
+        new Halving.Goal(
+            scope.context.fixedMessages.isEmpty() ? narrowing : onSchedule,
+            new Filter(scope, conditions),
+            true,
+            columns,
+            Halving.PARTS);
     pipeline.asJoin(none, new Halving(scope, goal, sink)).push(start);
   }
 

@@ -6,12 +6,17 @@ import io.cutcheck.detect.plan.Conclusion;
 import io.cutcheck.detect.plan.Goal;
 import io.cutcheck.query.Modality;
 
-/** A predicate in the form that a join works on, on all cuts of the run. */
-public record JoinGoal(Modality modality, JoinQuery query, EventOrder order, boolean anyMatchDoes)
+/**
+ * A predicate in the form that a join works on, on all cuts of the run.
+ *
+ * @param isShortTurn whether the join gets a longer turn if the other rules fail
+ */
+public record JoinGoal(
+    Modality modality, JoinQuery query, EventOrder order, boolean anyMatchDoes, boolean isShortTurn)
     implements Goal {
   /** With an early witness, which is the one that a user wants to see. */
   public JoinGoal(Modality modality, JoinQuery query, EventOrder order) {
-    this(modality, query, order, false);
+    this(modality, query, order, false, false);
   }
 
   @Override

@@ -19,8 +19,8 @@ public final class JoinRule implements Rule<JoinGoal> {
   @Override
   public Optional<Conclusion> apply(JoinGoal goal, PlanningContext context) {
     boolean possibly = goal.modality() == Modality.POSSIBLY;
-    JoinSolver solver =
-        goal.anyMatchDoes() || !possibly ? context.joins().stoppingAtFirstMatch() : context.joins();
+    JoinSolver joins = goal.isShortTurn() ? context.joins().forShortTurn() : context.joins();
+    JoinSolver solver = goal.anyMatchDoes() || !possibly ? joins.stoppingAtFirstMatch() : joins;
     return switch (solver.solve(goal.query(), context.meter())) {
       case JoinResult.Match match ->
           Optional.<Conclusion>of(new Conclusion.Witness(match.cut(), match.tuple()))
