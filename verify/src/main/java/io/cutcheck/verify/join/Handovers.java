@@ -4,6 +4,7 @@ import io.cutcheck.query.Expr;
 import io.cutcheck.verify.batch.BlockContext;
 import io.cutcheck.verify.batch.Evaluator;
 import io.cutcheck.verify.formula.Name;
+import io.cutcheck.verify.order.ChainLabels;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -16,7 +17,11 @@ import java.util.Arrays;
  */
 final class Handovers {
   private static final int NO_EVENT = -1;
-  private static final int MOST_PROCESSES = 8;
+  private static final int FEW_ENDS = 8;
+
+  /** It gives up after so many tests of the order for each row. */
+  private static final int TESTS_PER_ROW = 8;
+
   private static final int STEPS_PER_ROW = 16;
   private static final int STEPS_PER_TEST = 12;
 
@@ -29,6 +34,14 @@ final class Handovers {
   private final int[] ends;
   private final long[] values;
 
+  /** Of the reign before the present one. While they are few, each process has only its last. */
+  private final IntArrayList lastEnds = new IntArrayList();
+
+  /** A position of a chain that follows all of those, once they are many. */
+  private int afterLastEnds;
+
+  private long testsLeft;
+
   private Handovers(BlockContext context, CandidateTable table) {
     this.context = context;
     this.run = context.run;
@@ -36,6 +49,7 @@ final class Handovers {
     this.begins = new int[table.size()];
     this.ends = new int[begins.length];
     this.values = new long[begins.length];
+    this.testsLeft = (long) TESTS_PER_ROW * begins.length;
   }
 
   /** False also if that can't be shown in this way. The table must be of an outermost name. */
@@ -119,48 +133,72 @@ final class Handovers {
   }
 
   private boolean isInOrder(int[] rows, int start, int end) {
-    IntArrayList lastEnds = new IntArrayList();
+    lastEnds.clear();
     for (int reign = start, next = start; reign < end; reign = next) {
       while (next < end && values[rows[next]] == values[rows[reign]]) {
-        if (!followsAll(begins[rows[next++]], lastEnds)) {
+        if (!followsLastEnds(begins[rows[next++]])) {
           return false;
         }
       }
       lastEnds.clear();
       for (int place = reign; place < next && next < end; place++) {
-        if (!addEnd(ends[rows[place]], lastEnds)) {
+        if (!addEnd(ends[rows[place]])) {
           return false;
         }
+      }
+      afterLastEnds = 0;
+      for (int at = 0; at < lastEnds.size() && hasManyEnds(); at++) {
+        afterLastEnds = Math.max(afterLastEnds, chain().future().labels[lastEnds.getInt(at)]);
       }
     }
     return true;
   }
 
-  /** Of each process, only the last end is kept. False if it never ends, or those are too many. */
-  private boolean addEnd(int event, IntArrayList lastEnds) {
+  private boolean hasManyEnds() {
+    return lastEnds.size() > FEW_ENDS;
+  }
+
+  private ChainLabels chain() {
+    return context.order.finestChains()[0];
+  }
+
+  /** False if the row never ends. */
+  private boolean addEnd(int event) {
     if (event == NO_EVENT) {
       return false;
     }
-    for (int at = 0; at < lastEnds.size(); at++) {
+    for (int at = 0; at < lastEnds.size() && !hasManyEnds(); at++) {
       if (run.processOf(lastEnds.getInt(at)) == run.processOf(event)) {
         lastEnds.set(at, Math.max(lastEnds.getInt(at), event));
         return true;
       }
     }
     lastEnds.add(event);
-    return lastEnds.size() <= MOST_PROCESSES;
+    return true;
   }
 
-  private boolean followsAll(int event, IntArrayList earlier) {
-    for (int at = 0; at < earlier.size(); at++) {
-      int other = earlier.getInt(at);
-      context.meter.charge(STEPS_PER_TEST);
-      if (event == NO_EVENT
-          || !context.order.needs(
-              run.processOf(event), run.number(event), run.processOf(other), run.number(other))) {
+  private boolean followsLastEnds(int event) {
+    if (event == NO_EVENT) {
+      return lastEnds.isEmpty();
+    }
+    int reached = hasManyEnds() ? chain().past().labels[event] : 0;
+    if (hasManyEnds() && reached >= afterLastEnds) {
+      return true;
+    }
+    context.meter.charge(lastEnds.size());
+    for (int at = 0; at < lastEnds.size(); at++) {
+      int other = lastEnds.getInt(at);
+      if (!(hasManyEnds() && chain().future().labels[other] <= reached) && !needs(event, other)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean needs(int event, int other) {
+    context.meter.charge(STEPS_PER_TEST);
+    return --testsLeft >= 0
+        && context.order.needs(
+            run.processOf(event), run.number(event), run.processOf(other), run.number(other));
   }
 }

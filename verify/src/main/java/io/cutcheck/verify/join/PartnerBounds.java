@@ -6,7 +6,8 @@ import io.cutcheck.verify.batch.RowBatch;
 
 /**
  * For each row of one table, bounds on a formula over its <em>partners</em>: the bucket that the
- * row leads to in the next join.
+ * row leads to in the next join. A row without partners ends in no case, and gets the empty
+ * interval, which offers nothing and widens no {@link Summary}.
  */
 final class PartnerBounds extends Evaluator {
   private final Evaluator[] probes;
@@ -14,8 +15,7 @@ final class PartnerBounds extends Evaluator {
   private final int bucketSlot;
   private final Summary hull;
 
-  /** A row without partners ends in no case, so it may borrow the bounds of the row before it. */
-  private int lastBucket;
+  private final boolean[] isAlone;
 
   /** Each probe has one value in each row. The hull reads the slot, and has some bucket. */
   PartnerBounds(
@@ -25,6 +25,7 @@ final class PartnerBounds extends Evaluator {
     this.index = index;
     this.bucketSlot = bucketSlot;
     this.hull = hull;
+    this.isAlone = new boolean[low.length];
   }
 
   @Override
@@ -36,11 +37,13 @@ final class PartnerBounds extends Evaluator {
     int[] buckets = batch.members(bucketSlot);
     index.find(probes, batch.size, false, buckets);
     for (int row = 0; row < batch.size; row++) {
-      lastBucket = buckets[row] == BucketIndex.ABSENT ? lastBucket : buckets[row];
-      buckets[row] = lastBucket;
+      isAlone[row] = buckets[row] == BucketIndex.ABSENT;
+      buckets[row] = isAlone[row] ? 0 : buckets[row];
     }
     hull.evaluate(batch);
-    System.arraycopy(hull.low, 0, low, 0, batch.size);
-    System.arraycopy(hull.high, 0, high, 0, batch.size);
+    for (int row = 0; row < batch.size; row++) {
+      low[row] = isAlone[row] ? Long.MAX_VALUE : hull.low[row];
+      high[row] = isAlone[row] ? Long.MIN_VALUE : hull.high[row];
+    }
   }
 }

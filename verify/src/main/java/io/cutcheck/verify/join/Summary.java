@@ -83,6 +83,12 @@ final class Summary extends Evaluator {
         add(zone, bounds[2 * part], bounds[2 * part + 1], 1);
       }
     }
+    // No row of such a zone has partners. Any bounds are then right, but operators need some.
+    for (int end = 0; end < bounds.length && rollup == Rollup.HULL; end += 2) {
+      if (bounds[end] > bounds[end + 1]) {
+        bounds[end] = bounds[end + 1] = 0;
+      }
+    }
   }
 
   private void addRows(RowBatch batch, int firstRow) {
