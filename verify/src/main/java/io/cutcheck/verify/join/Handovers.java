@@ -20,7 +20,7 @@ final class Handovers {
   private static final int FEW_ENDS = 8;
 
   /** It gives up after so many tests of the order for each row. */
-  private static final int TESTS_PER_ROW = 8;
+  private static final int MOST_TESTS_PER_ROW = 8;
 
   private static final int STEPS_PER_ROW = 16;
   private static final int STEPS_PER_TEST = 12;
@@ -49,7 +49,7 @@ final class Handovers {
     this.begins = new int[table.size()];
     this.ends = new int[begins.length];
     this.values = new long[begins.length];
-    this.testsLeft = (long) TESTS_PER_ROW * begins.length;
+    this.testsLeft = (long) MOST_TESTS_PER_ROW * begins.length;
   }
 
   /** False also if that can't be shown in this way. The table must be of an outermost name. */

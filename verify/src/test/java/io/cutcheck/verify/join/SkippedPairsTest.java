@@ -93,6 +93,12 @@ class SkippedPairsTest {
       Collections.shuffle(holders, random);
       route.addAll(holders);
     }
+    if (random.nextInt(8) == 0) {
+      for (int holder = 0; holder < 3; holder++) {
+        logs.add(holder, "'init':{'copy':{'j':%d}}".formatted(1 + random.nextInt(2)));
+        logs.add(holder, "'set':{'copy':{'j':null}}");
+      }
+    }
     int late = HOLDERS * (1 + 2 * random.nextInt(2)) + random.nextInt(HOLDERS);
     int told = late + 1 + random.nextInt(HOLDERS);
     for (int step = 0; step < route.size(); step++) {
@@ -139,9 +145,10 @@ class SkippedPairsTest {
     private int time;
 
     void add(int process, String fields) {
+      String stamp = fields.startsWith("'init'") ? "" : "'ts':" + time++ + ",";
       lines
           .computeIfAbsent("n" + process + ".jsonl", _ -> new StringBuilder())
-          .append("{\"ts\":%d,%s}\n".formatted(time++, fields.replace('\'', '"')));
+          .append(("{" + stamp + fields + "}\n").replace('\'', '"'));
     }
 
     Trace trace() {
