@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whose a disk's files are, and what counts as a copy on it. */
 class OneDiskTest {
@@ -73,6 +74,24 @@ class OneDiskTest {
 
     assertThatThrownBy(() -> disk.keep(file, logs, 1)).isInstanceOf(Unavailable.class);
     assertThat(disk.unchecked(file)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatHasChangedSinceItWasKeptIsNotRead(boolean restarts) throws IOException {
+    LocalReplicas first = open();
+    first.keep(file, logs, 1);
+    logs.close();
+    LocalReplicas disk = restarts ? open() : first;
+    Path copy = disk.toRead(file).orElseThrow().unchecked();
+    assertThat(copy).hasBinaryContent(new byte[] {1});
+
+    Files.write(copy, new byte[] {3});
+    assertThat(disk.toRead(file)).isEmpty();
+    assertThat(disk.damaged()).isOne();
+
+    Files.delete(copy);
+    assertThat(disk.toRead(file)).isEmpty();
   }
 
   private LocalReplicas open() throws IOException {

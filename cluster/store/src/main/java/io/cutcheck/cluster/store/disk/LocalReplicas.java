@@ -17,9 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +35,8 @@ public final class LocalReplicas implements Remover.Place {
 
   /** Until then, a file that can't be read may well be sound. */
   private static final Duration UNREADABLE_FOR_GOOD = Duration.ofHours(1);
+
+  private static final int MOST_REMEMBERED = 1024;
 
   private final Clock clock;
   private final DiskActivity activity;
@@ -49,6 +53,9 @@ public final class LocalReplicas implements Remover.Place {
 
   /** The scratch files that are being synced or offered, by the names that they are to have. */
   private final Map<FileName, HashedFile> arriving = new ConcurrentHashMap<>();
+
+  /** The last files that were kept, whose first checks then need no second SHA-256. */
+  private final SequencedMap<FileName, HashedFile> latelyKept = new LinkedHashMap<>();
 
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<FileName> onDamage = _ -> {};
@@ -127,7 +134,39 @@ public final class LocalReplicas implements Remover.Place {
         (file, content) -> {
           ProtocolLog.synced(file.run(), content.blob());
           forgetFaults(file);
+          remember(file, content.at(folders.path(file)));
         });
+  }
+
+  private void remember(FileName file, HashedFile copy) {
+    synchronized (latelyKept) {
+      latelyKept.putLast(file, copy);
+      if (latelyKept.size() > MOST_REMEMBERED) {
+        latelyKept.pollFirstEntry();
+      }
+    }
+  }
+
+  /** As {@link #sound}, by its checksum if that is still known. Closing it would delete it. */
+  public Optional<HashedFile> toRead(FileName file) {
+    HashedFile known;
+    synchronized (latelyKept) {
+      known = latelyKept.get(file);
+    }
+    if (known == null || !isUnchanged(known)) {
+      return hashed(file);
+    }
+    forgetFaults(file);
+    return Optional.of(known);
+  }
+
+  /** If not, the caller asks whether it is {@link #sound}, which reports what is wrong. */
+  public static boolean isUnchanged(HashedFile copy) {
+    try {
+      return copy.isSound();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Whether it seems to be here, by its size and by what earlier reads have found. */
@@ -187,8 +226,7 @@ public final class LocalReplicas implements Remover.Place {
     return hashed(file).map(HashedFile::unchecked);
   }
 
-  /** The same with its checksum. It must not be closed, which would delete it. */
-  public Optional<HashedFile> hashed(FileName file) {
+  private Optional<HashedFile> hashed(FileName file) {
     Path path = folders.path(file);
     try {
       HashedFile copy = HashedFile.of(path);

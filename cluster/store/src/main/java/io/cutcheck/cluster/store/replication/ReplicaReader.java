@@ -36,7 +36,7 @@ public record ReplicaReader(
    */
   public <T> T read(FileSlice slice, RunStore.CopyReader<T> reader) throws IOException {
     FileName file = awaited(slice);
-    if (SliceReader.isWhole(slice) && disk.hashed(file).orElse(null) instanceof HashedFile local) {
+    if (SliceReader.isWhole(slice) && disk.toRead(file).orElse(null) instanceof HashedFile local) {
       try {
         T result = reader.read(local.unchecked());
         if (isUnchanged(file, local)) {
@@ -116,12 +116,8 @@ public record ReplicaReader(
   }
 
   private boolean isUnchanged(FileName file, HashedFile copy) {
-    try {
-      if (copy.isSound()) {
-        return true;
-      }
-    } catch (IOException _) {
-      // The next look reports it.
+    if (LocalReplicas.isUnchanged(copy)) {
+      return true;
     }
     disk.sound(file);
     return false;

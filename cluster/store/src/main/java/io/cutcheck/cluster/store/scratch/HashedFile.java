@@ -4,6 +4,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -40,9 +41,8 @@ public final class HashedFile extends ScratchFile {
   /** The file as the disk returns it now. The caller holds that against what it should be. */
   public static HashedFile of(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      var checked = new ChecksumInputStream(in);
-      Blob blob = Sha256.copy(checked, OutputStream.nullOutputStream(), Long.MAX_VALUE);
-      return new HashedFile(file, blob, checked.checksum());
+      var checked = new ChecksumOutputStream(OutputStream.nullOutputStream());
+      return new HashedFile(file, Sha256.copy(in, checked, Long.MAX_VALUE), checked.checksum());
     }
   }
 
@@ -53,7 +53,7 @@ public final class HashedFile extends ScratchFile {
   /** A small one's bytes, if they are still those that were hashed. */
   public byte[] content() throws IOException {
     byte[] content = Files.readAllBytes(file);
-    if (content.length != blob.bytes() || ChecksumInputStream.of(content) != checksum) {
+    if (!matches(new ByteArrayInputStream(content))) {
       throw damaged();
     }
     return content;
@@ -61,6 +61,11 @@ public final class HashedFile extends ScratchFile {
 
   HashedFile linkAs(Path name) throws IOException {
     DurableFiles.link(file, name);
+    return at(name);
+  }
+
+  /** Another name that it has been given. */
+  public HashedFile at(Path name) {
     return new HashedFile(name, blob, checksum, syncHasFailed);
   }
 
@@ -86,7 +91,15 @@ public final class HashedFile extends ScratchFile {
 
   @Override
   public boolean isSound() throws IOException {
-    return ChecksumInputStream.matches(file, blob.bytes(), checksum);
+    try (InputStream in = Files.newInputStream(file)) {
+      return matches(in);
+    }
+  }
+
+  private boolean matches(InputStream in) throws IOException {
+    var checked = new ChecksumOutputStream(OutputStream.nullOutputStream());
+    return Sha256.copyUnhashed(in, checked, Long.MAX_VALUE) == blob.bytes()
+        && checked.checksum() == checksum;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.cutcheck.cluster.store.scratch;
 
-import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Clock;
 import io.cutcheck.cluster.common.DurableFiles;
 import io.cutcheck.cluster.common.Sha256;
@@ -18,9 +17,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 
 /**
  * The folder through which every byte enters this node. What a node left there is removed at start.
@@ -38,10 +34,6 @@ public final class ScratchFolder {
   /** Writes a file's content. */
   public interface Writer<E extends Exception> {
     void write(OutputStream out) throws IOException, E;
-  }
-
-  private interface Filler<T, E extends Exception> {
-    T fill(Path file, OutputStream out) throws IOException, E;
   }
 
   private final Path folder;
@@ -126,7 +118,7 @@ public final class ScratchFolder {
 
   /** Takes in a new run. It may use a quarter of the reserve, but then only on its way to peers. */
   public ReceivedUpload upload(InputStream in, long maxBytes) throws IOException {
-    return new ReceivedUpload(copy(in, maxBytes, reserveBytes - reserveBytes / 4));
+    return upload(out -> Sha256.copyUnhashed(in, out, maxBytes));
   }
 
   /** The same, for a run that is packed here, or cut out of a larger upload. */
@@ -134,44 +126,14 @@ public final class ScratchFolder {
     return new ReceivedUpload(write(writer, reserveBytes - reserveBytes / 4));
   }
 
-  /** Returns the checksum of what the writer has written. */
-  private static <E extends Exception> long writeChecksummed(Writer<E> writer, OutputStream out)
-      throws IOException, E {
-    var high = new CRC32C();
-    var low = new CRC32();
-    writer.write(new CheckedOutputStream(new CheckedOutputStream(out, high), low));
-    return ChecksumInputStream.of(high, low);
-  }
-
   /** Takes in a file that work already acknowledged needs. It may use half of the reserve. */
   public HashedFile spool(InputStream in, long maxBytes) throws IOException {
-    return copy(in, maxBytes, reserveBytes / 2);
-  }
-
-  private HashedFile copy(InputStream in, long maxBytes, long keepFree) throws IOException {
-    var checked = new ChecksumInputStream(in);
-    return fill(
-        keepFree,
-        (file, out) -> {
-          Blob blob = Sha256.copy(checked, out, maxBytes);
-          return new HashedFile(file, blob, checked.checksum());
-        });
+    return write(out -> Sha256.copyUnhashed(in, out, maxBytes));
   }
 
   /** Takes in another form of a new run. */
   public HashedFile write(Writer<IOException> writer) throws IOException {
     return write(writer, reserveBytes / 2);
-  }
-
-  private <E extends Exception> HashedFile write(Writer<E> writer, long keepFree)
-      throws IOException, E {
-    return fill(
-        keepFree,
-        (file, out) -> {
-          MessageDigest digest = Sha256.newDigest();
-          long checksum = writeChecksummed(writer, new DigestOutputStream(out, digest));
-          return new HashedFile(file, Sha256.finish(digest, Files.size(file)), checksum);
-        });
   }
 
   /** The same file under a second name, so that each can be closed by itself. */
@@ -184,15 +146,18 @@ public final class ScratchFolder {
     return folder.resolve("spool-" + names.incrementAndGet());
   }
 
-  private <T, E extends Exception> T fill(long keepFree, Filler<T, E> filler)
+  private <E extends Exception> HashedFile write(Writer<E> writer, long keepFree)
       throws IOException, E {
     Path file = newPath();
     boolean filled = false;
     try {
-      T result;
-      try (OutputStream out =
-          guarded(activity.during(0, () -> Files.newOutputStream(file)), keepFree)) {
-        result = filler.fill(file, out);
+      MessageDigest digest = Sha256.newDigest();
+      HashedFile result;
+      try (GuardedOutput out =
+          new GuardedOutput(activity.during(0, () -> Files.newOutputStream(file)), keepFree)) {
+        var checked = new ChecksumOutputStream(new DigestOutputStream(out, digest));
+        writer.write(checked);
+        result = new HashedFile(file, Sha256.finish(digest, out.written), checked.checksum());
       }
       filled = true;
       return result;
@@ -203,36 +168,43 @@ public final class ScratchFolder {
     }
   }
 
-  private OutputStream guarded(OutputStream file, long keepFree) {
-    return new OutputStream() {
-      private long unchecked = CHECK_ROOM_EVERY_BYTES;
+  /** Counts its bytes, and stops while the disk still has room. */
+  private final class GuardedOutput extends OutputStream {
+    private final OutputStream file;
+    private final long keepFree;
+    private long written;
+    private long nextCheck;
 
-      @Override
-      public void write(int b) throws IOException {
-        write(new byte[] {(byte) b}, 0, 1);
-      }
+    GuardedOutput(OutputStream file, long keepFree) {
+      this.file = file;
+      this.keepFree = keepFree;
+    }
 
-      @Override
-      public void write(byte[] bytes, int from, int count) throws IOException {
-        if (unchecked >= CHECK_ROOM_EVERY_BYTES) {
-          unchecked = 0;
-          if (volume.getUsableSpace() < keepFree + count) {
-            throw new Unavailable("this node's disk is full");
-          }
+    @Override
+    public void write(int b) throws IOException {
+      write(new byte[] {(byte) b}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int count) throws IOException {
+      if (written >= nextCheck) {
+        nextCheck = written + CHECK_ROOM_EVERY_BYTES;
+        if (volume.getUsableSpace() < keepFree + count) {
+          throw new Unavailable("this node's disk is full");
         }
-        unchecked += count;
-        activity.during(
-            count,
-            () -> {
-              file.write(bytes, from, count);
-              return null;
-            });
       }
+      written += count;
+      activity.during(
+          count,
+          () -> {
+            file.write(bytes, from, count);
+            return null;
+          });
+    }
 
-      @Override
-      public void close() throws IOException {
-        file.close();
-      }
-    };
+    @Override
+    public void close() throws IOException {
+      file.close();
+    }
   }
 }
