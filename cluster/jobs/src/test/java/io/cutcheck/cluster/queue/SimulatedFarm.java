@@ -180,7 +180,11 @@ final class SimulatedFarm {
   }
 
   CheckId send(String batch, double seconds, long readingBytes) {
-    RunRow run = rows.addRun("r" + sent.size(), List.of());
+    return send(batch, seconds, readingBytes, List.of());
+  }
+
+  CheckId send(String batch, double seconds, long readingBytes, List<String> replicas) {
+    RunRow run = rows.addRun("r" + sent.size(), replicas);
     var facts = new RunFacts(run.facts().tar(), 1, 1, seconds < 1 ? 1 : LARGE, true, readingBytes);
     rows.catalog().commit(tx -> RunTable.put(tx, run, run.withLogs(run.logs(), facts)));
     var claim = new JobClaim(JobOrigin.UPLOAD, batch, 0, null, 0, rows.catalog().position() + 1);
