@@ -43,7 +43,7 @@ public final class HttpCall implements PeerEndpoint.Request {
   private static final int PIECE_BYTES = 8 << 10;
 
   /** What a streamed answer is counted as: its buffers, and for JSON the value behind it. */
-  private static final int STREAM_BYTES = 96 << 10;
+  private static final int STREAM_BYTES = 128 << 10;
 
   private static final int STREAMED_JSON_BYTES = 512 << 10;
 

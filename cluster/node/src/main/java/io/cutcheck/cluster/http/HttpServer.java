@@ -18,7 +18,6 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
@@ -100,7 +99,7 @@ public final class HttpServer implements AutoCloseable {
           new GuardedConnector(
               server,
               mostStrangers(heapBytes / HEAP_A_STRANGER_WITH_TLS),
-              new SslConnectionFactory(tls, http.getProtocol()),
+              new GatheringTlsFactory(tls, http.getProtocol()),
               http);
     } else {
       connector = new GuardedConnector(server, mostStrangers(heapBytes / HEAP_A_STRANGER), http);
