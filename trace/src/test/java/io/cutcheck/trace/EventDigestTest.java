@@ -45,14 +45,16 @@ class EventDigestTest {
       var log = new StringBuilder();
       for (int event = 0; event < 200; event++) {
         var parts = new ArrayList<>(List.of("\"z\":\"s" + content.nextInt(40) + "\""));
-        for (String map : List.of("numbers", "texts")) {
+        for (String map : List.of("numbers", "texts", "by_integer")) {
           var patch = new ArrayList<String>();
           for (int key = content.nextInt(9); key < 30; key += 1 + content.nextInt(9)) {
             String value =
                 content.nextInt(4) == 0
                     ? "null"
                     : (map.equals("texts") ? "\"s%d\"" : "%d").formatted(content.nextInt(60));
-            patch.add("\"%s%d\":%s".formatted(key % 3 == 0 ? "s" : "", key, value));
+            patch.add(
+                "\"%s%d\":%s"
+                    .formatted(key % 3 == 0 && !map.equals("by_integer") ? "s" : "", key, value));
           }
           Collections.shuffle(patch, random);
           parts.add(
