@@ -11,7 +11,6 @@ import io.cutcheck.cluster.jobs.JobDispatcher;
 import io.cutcheck.cluster.jobs.JobExecutor;
 import io.cutcheck.cluster.jobs.ReportRoom;
 import io.cutcheck.cluster.jobs.ReportWriter;
-import io.cutcheck.cluster.jobs.RunLogs;
 import io.cutcheck.cluster.jobs.SuiteCache;
 import io.cutcheck.cluster.jobs.TraceLoader;
 import io.cutcheck.cluster.jobs.VerdictPublisher;
@@ -78,9 +77,7 @@ public record JobServices(
     Clock clock = tasks.clock();
     var scheduler = new Scheduler(settings.cores(), settings.memoryBytes(), processor, clock);
     var stages = new StageTimes(metrics, clock);
-    var loader =
-        new TraceLoader(
-            RunLogs.in(store), settings.memoryBytes(), Runtime.getRuntime().maxMemory());
+    var loader = new TraceLoader(store, settings.memoryBytes(), Runtime.getRuntime().maxMemory());
     var suites = new SuiteCache(catalog);
 
     var dispatcher = new AtomicReference<JobDispatcher>();

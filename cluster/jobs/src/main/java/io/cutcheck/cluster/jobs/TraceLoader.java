@@ -9,6 +9,7 @@ import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Unavailable;
 import io.cutcheck.cluster.scheduling.WorkerThread;
 import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.RunLogs;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Suite;
 import io.cutcheck.trace.Limits;

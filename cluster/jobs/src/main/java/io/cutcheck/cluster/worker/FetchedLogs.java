@@ -2,13 +2,12 @@ package io.cutcheck.cluster.worker;
 
 import io.cutcheck.cluster.catalog.file.FileSlice;
 import io.cutcheck.cluster.common.BackgroundTasks;
-import io.cutcheck.cluster.common.Blob;
 import io.cutcheck.cluster.common.Bucket;
-import io.cutcheck.cluster.common.Sha256;
 import io.cutcheck.cluster.common.Unavailable;
-import io.cutcheck.cluster.jobs.RunLogs;
 import io.cutcheck.cluster.store.Pack;
+import io.cutcheck.cluster.store.RunLogs;
 import io.cutcheck.cluster.store.RunStore;
+import io.cutcheck.cluster.store.SliceReader;
 import io.cutcheck.cluster.store.scratch.HashedFile;
 import io.cutcheck.cluster.store.scratch.ScratchFolder;
 import java.io.ByteArrayInputStream;
@@ -219,20 +218,14 @@ final class FetchedLogs implements RunLogs {
   }
 
   private Copy take(FileSlice logs, InputStream in) throws IOException {
-    Blob wanted = logs.blob();
-    if (isSmall(logs)) {
-      byte[] bytes = in.readNBytes((int) wanted.bytes() + 1);
-      if (Sha256.of(bytes).equals(wanted)) {
-        return new Copy(bytes, null);
-      }
-    } else {
-      HashedFile file = scratch.spool(in, wanted.bytes());
-      if (file.blob().equals(wanted)) {
-        return new Copy(null, file);
-      }
-      file.close();
+    Copy copy =
+        isSmall(logs)
+            ? new Copy(SliceReader.toMemory(logs).take(in), null)
+            : new Copy(null, SliceReader.toScratch(logs, scratch).take(in));
+    if (copy.bytes == null && copy.file == null) {
+      throw new IOException(logs.file() + " does not match its hash");
     }
-    throw new IOException(logs.file() + " does not match its hash");
+    return copy;
   }
 
   private static boolean isSmall(FileSlice logs) {

@@ -92,8 +92,7 @@ class RunValidatorTest {
   private Validation read(RunRow run, long guess, long nodeBytes) throws IOException {
     var how = new Unvalidated(RunValidator.limits(Limits.DEFAULT), List.of(), true, false, false);
     RunRow unread = run.withLogs(run.logs(), RunFacts.guess(run.facts().tar(), guess, how));
-    return RunValidator.read(
-            job(run), unread, new TraceLoader(RunLogs.in(node.store()), nodeBytes, nodeBytes))
+    return RunValidator.read(job(run), unread, new TraceLoader(node.store(), nodeBytes, nodeBytes))
         .validation();
   }
 

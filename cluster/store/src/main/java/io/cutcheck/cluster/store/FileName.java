@@ -33,11 +33,6 @@ public record FileName(String run, String leaf) implements Comparable<FileName> 
     return new FileName(run, file.hash() + "-" + stamp + "." + unique);
   }
 
-  /** The name of a file that a version before 3.0 has stored. */
-  public static FileName ofOlderVersion(String run, Blob file) {
-    return new FileName(run, file.hash());
-  }
-
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static FileName parse(String name) {
     return tryParse(name)

@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * <p>A writer stores a file, and then names it in a command. If that is refused because clean-up
  * has overtaken the file, it discards the file and stores it again.
  */
-public interface RunStore {
+public interface RunStore extends RunLogs {
   /** Makes something of a local copy of a file, which may be gone once this returns. */
   interface CopyReader<T> {
     T read(Path file) throws IOException;
@@ -86,12 +86,6 @@ public interface RunStore {
    */
   void confirmTrace(FileSlice logs, HashedFile uploaded) throws IOException, InterruptedException;
 
-  /**
-   * Reads a sound copy. If the copy turns out bad afterwards, the reader is called again or the
-   * call fails.
-   */
-  <T> T read(FileSlice slice, CopyReader<T> reader) throws IOException;
-
   /** Passes on a copy that was sound a moment ago, once, to a reader that checks it again. */
   <T> T readOnce(FileSlice slice, CopyReader<T> reader) throws IOException;
 
@@ -102,9 +96,6 @@ public interface RunStore {
   default Optional<Path> uncheckedCopy(FileSlice slice) {
     return Optional.empty();
   }
-
-  /** The bytes of a small slice. Needs no room on the disk. */
-  byte[] bytes(FileSlice slice) throws IOException;
 
   /**
    * Shows the reader the bytes of other small files in this one's folder, named or set aside, until

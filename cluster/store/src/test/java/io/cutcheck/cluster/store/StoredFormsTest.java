@@ -93,8 +93,8 @@ class StoredFormsTest {
         (cluster, stores) -> {
           var run = new RunClient(cluster, stores, "old");
           Blob blob = Sha256.of(run.logs());
-          String name = FileName.ofOlderVersion("old", blob).toString();
-          String unnamed = FileName.ofOlderVersion("unnamed", blob).toString();
+          String name = ofOlderVersion("old", blob).toString();
+          String unnamed = ofOlderVersion("unnamed", blob).toString();
           for (String file : List.of(name, unnamed)) {
             if (medium == Medium.BUCKET) {
               stores.bucket().put(file + "-0000018f00000001-8000000000000001", run.logs());
@@ -204,8 +204,8 @@ class StoredFormsTest {
       var scratch = new ScratchFolder(disk.getPath("/tmp"), 0);
       var replicas = new LocalReplicas(disk.getPath("/store"), scratch.activity(), Clock.SYSTEM);
       HashedFile logs = scratch.spool(new ByteArrayInputStream(new byte[1]), 1);
-      replicas.keep(FileName.ofOlderVersion("R1", logs.blob()), logs, 0);
-      assertThatThrownBy(() -> replicas.keep(FileName.ofOlderVersion("r1", logs.blob()), logs, 0))
+      replicas.keep(ofOlderVersion("R1", logs.blob()), logs, 0);
+      assertThatThrownBy(() -> replicas.keep(ofOlderVersion("r1", logs.blob()), logs, 0))
           .hasMessageContaining("ignores case");
       assertThat(replicas.folders().runs()).isOne();
     }
@@ -222,5 +222,10 @@ class StoredFormsTest {
         Files.move(file, file.resolveSibling("cluster-0123456789abcdef"));
       }
     }
+  }
+
+  /** The name of a file that a version before 3.0 has stored. */
+  private static FileName ofOlderVersion(String run, Blob file) {
+    return new FileName(run, file.hash());
   }
 }

@@ -17,11 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,7 +55,14 @@ public final class LocalReplicas implements Remover.Place {
   private final Map<FileName, HashedFile> arriving = new ConcurrentHashMap<>();
 
   /** The last files that were kept, whose first checks then need no second SHA-256. */
-  private final SequencedMap<FileName, HashedFile> latelyKept = new LinkedHashMap<>();
+  private final Map<FileName, HashedFile> latelyKept =
+      Collections.synchronizedMap(
+          new LinkedHashMap<>() {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<FileName, HashedFile> eldest) {
+              return size() > MOST_REMEMBERED;
+            }
+          });
 
   private final AtomicLong damaged = new AtomicLong();
   private volatile Consumer<FileName> onDamage = _ -> {};
@@ -134,25 +141,13 @@ public final class LocalReplicas implements Remover.Place {
         (file, content) -> {
           ProtocolLog.synced(file.run(), content.blob());
           forgetFaults(file);
-          remember(file, content.at(folders.path(file)));
+          latelyKept.put(file, content.at(folders.path(file)));
         });
-  }
-
-  private void remember(FileName file, HashedFile copy) {
-    synchronized (latelyKept) {
-      latelyKept.putLast(file, copy);
-      if (latelyKept.size() > MOST_REMEMBERED) {
-        latelyKept.pollFirstEntry();
-      }
-    }
   }
 
   /** As {@link #sound}, by its checksum if that is still known. Closing it would delete it. */
   public Optional<HashedFile> toRead(FileName file) {
-    HashedFile known;
-    synchronized (latelyKept) {
-      known = latelyKept.get(file);
-    }
+    HashedFile known = latelyKept.get(file);
     if (known == null || !isUnchanged(known)) {
       return hashed(file);
     }
