@@ -2,14 +2,16 @@ package io.cutcheck.maxsat;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 
 /**
  * Looks for a heavy set of members of which none excludes another, by tabu search (Wu, Hao and
  * Glover 2012). Where each member stands for a box of cuts, such a set has a cut in common.
  */
-final class HeavySet {
+public final class HeavySet {
   private static final int VISITS_PER_STEP = 32;
   private static final int TENURE = 7;
   private static final int MOVES_PER_JUMP = 200;
@@ -41,6 +43,24 @@ final class HeavySet {
         choose(place, 0, 1);
       }
     }
+  }
+
+  /**
+   * The places of many members that weigh the same, and of which none excludes another.
+   *
+   * @param exclusions may be changed
+   * @param bound no more are looked for
+   * @param work is told of the steps that were taken
+   */
+  public static int[] largest(
+      Exclusions exclusions, IntUnaryOperator price, long bound, long idleMoves, LongConsumer work) {
+    long[] weights = new long[exclusions.excluded().length];
+    Arrays.fill(weights, 1);
+    var graph = new ExclusionGraph(exclusions, weights);
+    var set = new HeavySet(graph, price);
+    set.improve(bound, idleMoves, Long.MAX_VALUE);
+    work.accept(set.steps() + graph.visits() / VISITS_PER_STEP);
+    return set.places();
   }
 
   long steps() {

@@ -147,6 +147,16 @@ public final class EngineLimits {
   /** The parts of a question that the windows keep written out, at about 100 bytes each. */
   public static final double KEPT_PARTS_PER_EVENT = 1.5;
 
+  /**
+   * A count is swept if so many passes list its cases, and so many ints for each event hold them.
+   */
+  public static final int CASE_PASSES = 100;
+
+  public static final int CASE_FIELDS_PER_EVENT = 8;
+
+  /** Nor may more cases than this be live at one tick. */
+  public static final int LIVE_CASES = 8_192;
+
   public static final int CACHED_AGGREGATES = 1 << 20;
 
   /** The members of one aggregate that are sorted, at about 50 bytes each. */

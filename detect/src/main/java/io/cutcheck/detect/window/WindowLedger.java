@@ -20,10 +20,18 @@ final class WindowLedger {
   /** The effort of a window of one tick that the solver can't take. */
   static final long STUCK = -1;
 
+  // The efforts of windows whose cases are to be swept before the solver has them.
+  static final long FIRST_SWEEP = -2;
+  static final long SECOND_SWEEP = -3;
+
   /** The function passes the bound at no cut of these ticks. The effort is for its next turn. */
   record Window(TickRange ticks, long bound, long effort) {
     Window boundedBy(long other) {
       return new Window(ticks, Math.min(bound, other), effort);
+    }
+
+    boolean isToBeSwept() {
+      return effort == FIRST_SWEEP || effort == SECOND_SWEEP;
     }
 
     List<Window> halves() {
@@ -52,7 +60,7 @@ final class WindowLedger {
   /** The oldest first. */
   final Deque<WindowTurn> underWay = new ArrayDeque<>();
 
-  /** The ticks at which a window has begun. */
+  /** The ticks at which a window for the solver has begun. */
   final BitSet starts = new BitSet();
 
   BestCut best;
@@ -84,7 +92,9 @@ final class WindowLedger {
   }
 
   void add(Window window) {
-    starts.set(window.ticks.first());
+    if (!window.isToBeSwept()) {
+      starts.set(window.ticks.first());
+    }
     if (window.bound > best.value()) {
       open.add(window);
     }

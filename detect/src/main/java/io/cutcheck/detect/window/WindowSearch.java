@@ -51,7 +51,11 @@ final class WindowSearch {
     this.safePoint = meter.safePoint();
     ledger = new WindowLedger(start);
     long effort = windows.sizes().firstEffort();
-    task.written().all().forEach(it -> ledger.add(new Window(it.ticks(), it.bound(), effort)));
+    for (WrittenStretches.Stretch it : task.written().all()) {
+      ledger.add(
+          new Window(
+              it.ticks(), it.bound(), it.cases() == null ? effort : WindowLedger.FIRST_SWEEP));
+    }
   }
 
   WindowLedger ledger() {
@@ -123,7 +127,7 @@ final class WindowSearch {
   private boolean bookOldest() {
     Window window = ledger.underWay.element().window();
     if (window.bound() > ledger.best.value()) {
-      long planned = WindowEncoding.STEPS_PER_SOLVER_STEP * window.effort();
+      long planned = WindowEncoding.STEPS_PER_SOLVER_STEP * Math.max(0, window.effort());
       if (planned > budget - ledger.steps) {
         return false;
       }

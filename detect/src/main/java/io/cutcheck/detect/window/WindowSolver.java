@@ -19,9 +19,10 @@ import io.cutcheck.query.Tolerance;
 import io.cutcheck.query.meter.Meter;
 import io.cutcheck.query.meter.OutOfSteps;
 import io.cutcheck.query.proof.Derivation;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Writes a {@code possibly} or a peak out, and searches the windows of a whole run. What stays open
@@ -82,7 +83,7 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
         new Enclosure(
             ledger.best.cut(),
             sign * ledger.best.value(),
-            limits(ledger, written, sign),
+            limits(ledger, windows, written, sign),
             search.progress().share()));
   }
 
@@ -97,22 +98,31 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     return new GateSolver(windows, written, solving).prove();
   }
 
-  /** The solver's, and then that of bounds alone, which is quicker to confirm. */
-  private List<Enclosure.Bound> limits(WindowLedger ledger, WrittenStretches written, long sign) {
-    List<Enclosure.Bound> limits = new ArrayList<>();
-    var proof =
-        new Derivation.SolvedWindows(
-            ledger.starts.stream().filter(it -> it > 0).map(order.timeline()::hubEvent).toArray(),
-            Math.max(LEAST_WIDEST, ledger.widest),
-            Math.max(ledger.widest, written.widestPiece()));
-    if (ledger.bound() != WrittenStretches.UNBOUNDED) {
-      limits.add(new Enclosure.Bound(sign * ledger.bound(), proof));
-    }
+  /** The solver's, and then those of bounds alone, which are quicker to confirm. */
+  private List<Enclosure.Bound> limits(
+      WindowLedger ledger, TickWindows windows, WrittenStretches written, long sign) {
+    Derivation proof = proof(ledger, windows, written);
     long plain = written.all().stream().mapToLong(Stretch::bound).max().orElseThrow();
-    if (plain > ledger.bound() && plain != WrittenStretches.UNBOUNDED) {
-      limits.add(new Enclosure.Bound(sign * plain, proof));
+    return LongStream.of(ledger.bound(), plain, Math.max(plain, written.loosestBound()))
+        .filter(it -> it >= ledger.bound() && it != WrittenStretches.UNBOUNDED)
+        .distinct()
+        .mapToObj(it -> new Enclosure.Bound(sign * it, proof))
+        .toList();
+  }
+
+  private Derivation proof(WindowLedger ledger, TickWindows windows, WrittenStretches written) {
+    var starts = (BitSet) ledger.starts.clone();
+    int widest = ledger.widest;
+    for (Stretch stretch : written.all()) {
+      if (stretch.cases() != null) {
+        CaseTiling.addStarts(stretch.cases(), stretch.ticks(), ledger.bound(), windows, starts);
+        widest = Math.max(widest, written.widestPiece());
+      }
     }
-    return limits;
+    return new Derivation.SolvedWindows(
+        starts.stream().filter(it -> it > 0).map(order.timeline()::hubEvent).toArray(),
+        Math.max(LEAST_WIDEST, widest),
+        Math.max(widest, written.widestPiece()));
   }
 
   private CutFunction writtenOut(Expr expr, boolean isPeak, CutBox box, Meter meter) {

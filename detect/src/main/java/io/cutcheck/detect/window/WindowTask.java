@@ -21,6 +21,14 @@ record WindowTask(TickWindows windows, WrittenStretches written, SafePoint safeP
   @Override
   public byte[] run(byte[] unit) {
     Meter meter = Meter.of(Long.MAX_VALUE, safePoint);
-    return new TurnRunner(windows, written, WindowTurn.of(unit), meter).run().toBytes();
+    WindowTurn turn = WindowTurn.of(unit);
+    if (!turn.window().isToBeSwept()) {
+      return new TurnRunner(windows, written, turn, meter).run().toBytes();
+    }
+    TickRange ticks = turn.window().ticks();
+    CaseTable cases = written.at(ticks.first()).cases();
+    return new SweepRunner(windows, cases, turn, written.boxOf(ticks, meter), meter)
+        .run()
+        .toBytes();
   }
 }

@@ -17,6 +17,8 @@ import java.util.function.Function;
  * no dearer than one stretch at a time, and otherwise in pieces. On a short piece few members can
  * meet, so a question that is quadratic in the run becomes linear.
  *
+ * <p>A piece of a count becomes a {@link CaseTable}. Any other is restricted to each stretch.
+ *
  * <p>What does not fit the limit on memory is written out again for each window. That is settled
  * once, by counting, so a window's function and its steps are the same on every machine. Safe to
  * share between threads.
@@ -34,17 +36,32 @@ final class WrittenStretches {
 
   private static final int QUARTERED_GROWTH = 2 * TickWindows.STRETCH_GROWTH;
 
-  /** The function is null unless it is kept. */
-  record Stretch(TickRange ticks, CutBox around, long bound, CutFunction function) {}
+  private static final int BYTES_PER_PART = 100;
+
+  /** The function of a piece with cases leaves this share of the memory to later pieces' cases. */
+  private static final int SHARE_FOR_CASES = 4;
+
+  /** So many cases begin in a stretch that is swept. */
+  private static final int CASES_PER_SWEEP = 8_192;
+
+  /** The function is null unless it is kept, and the cases unless they can be swept. */
+  record Stretch(
+      TickRange ticks, CutBox around, long bound, CutFunction function, CaseTable cases) {
+    Stretch(TickRange ticks, CutBox around, long bound, CutFunction function) {
+      this(ticks, around, bound, function, null);
+    }
+  }
 
   private final TickWindows windows;
   private final BiFunction<CutBox, Meter, CutFunction> writer;
   private final boolean trims;
+  private final long partsForCases;
   private final NavigableMap<Integer, Stretch> byFirstTick = new TreeMap<>();
   private double stepsPerEvent = Double.POSITIVE_INFINITY;
   private int mostEvents;
   private int widestPiece;
   private long partsLeft;
+  private long loosestBound = Long.MIN_VALUE;
 
   /**
    * @param trims whether only the greatest value of all matters, so that a stretch's box may leave
@@ -57,6 +74,7 @@ final class WrittenStretches {
     this.trims = trims;
     mostEvents = windows.sizes().mostWritten();
     partsLeft = (long) (windows.sizes().keptPartsPerEvent() * windows.order().events().count());
+    partsForCases = partsLeft / SHARE_FOR_CASES;
   }
 
   /**
@@ -68,7 +86,7 @@ final class WrittenStretches {
     try {
       if (whole.isPresent()) {
         CutBox box = CutBox.whole(windows.order().events());
-        divide(windows.whole(), new BoxFunction(box, whole.get().apply(meter)), true, meter);
+        keep(windows.whole(), new BoxFunction(box, whole.get().apply(meter)), meter);
         widestPiece = box.openEvents();
         return;
       }
@@ -89,9 +107,18 @@ final class WrittenStretches {
     return widestPiece;
   }
 
+  /** What the pieces with cases are bounded by without them. */
+  long loosestBound() {
+    return loosestBound;
+  }
+
+  Stretch at(int tick) {
+    return byFirstTick.floorEntry(tick).getValue();
+  }
+
   /** The ticks are all of one stretch. */
   CutBox boxOf(TickRange ticks, Meter meter) {
-    return windows.boxOf(ticks, byFirstTick.floorEntry(ticks.first()).getValue().around, meter);
+    return windows.boxOf(ticks, at(ticks.first()).around, meter);
   }
 
   /**
@@ -100,11 +127,11 @@ final class WrittenStretches {
    * @throws MemoryLimit.Exceeded if it is too large
    */
   CutFunction within(int tick, CutBox box, Meter meter) {
-    CutFunction kept = byFirstTick.floorEntry(tick).getValue().function;
+    CutFunction kept = at(tick).function;
     if (kept == null) {
       return writer.apply(box, meter).within(box, meter);
     }
-    // A restriction leaves marks on the parts, which no two stretches share.
+    // A restriction leaves marks on the parts, which no two kept functions share.
     Meter unpaused = Meter.of(Long.MAX_VALUE, () -> {});
     CutFunction function;
     synchronized (kept) {
@@ -150,7 +177,7 @@ final class WrittenStretches {
         CutBox box = windows.boxOf(ticks, own);
         CutFunction function = writer.apply(box, own);
         widestPiece = Math.max(widestPiece, box.openEvents());
-        divide(ticks, new BoxFunction(box, function), true, meter);
+        keep(ticks, new BoxFunction(box, function), meter);
         return;
       } catch (MemoryLimit.Exceeded | OutOfSteps | ArithmeticException _) {
         mostEvents = Math.min(mostEvents, events / (isStretch ? 2 : SHARE_AFTER_FAILURE));
@@ -164,6 +191,36 @@ final class WrittenStretches {
       write(ticks.early(), meter);
       write(ticks.late(), meter);
     }
+  }
+
+  /** A piece with a table of cases stays whole, since few windows will need its function. */
+  private void keep(TickRange ticks, BoxFunction piece, Meter meter) {
+    CaseTable cases =
+        trims ? CaseTableBuilder.of(piece.function(), windows, ticks, meter).orElse(null) : null;
+    if (cases == null || cases.bytes() / BYTES_PER_PART >= partsLeft) {
+      divide(ticks, piece, true, meter);
+      return;
+    }
+    partsLeft -= cases.bytes() / BYTES_PER_PART;
+    loosestBound = Math.max(loosestBound, piece.function().greatest);
+    CutFunction kept = ifItFits(piece.function(), partsForCases);
+    for (int first = ticks.first(), last = first; last <= ticks.last(); last++) {
+      if (last == ticks.last()
+          || cases.begunBefore(last + 1) - cases.begunBefore(first + 1) >= CASES_PER_SWEEP) {
+        var some = new TickRange(first, last);
+        byFirstTick.put(first, new Stretch(some, piece.box(), cases.bound(some), kept, cases));
+        first = last + 1;
+      }
+    }
+  }
+
+  private CutFunction ifItFits(CutFunction function, long spared) {
+    long parts = function.countParts();
+    if (parts > partsLeft - spared) {
+      return null;
+    }
+    partsLeft -= parts;
+    return function;
   }
 
   private void divide(TickRange ticks, BoxFunction wider, boolean isNew, Meter meter) {
@@ -180,11 +237,8 @@ final class WrittenStretches {
     }
     CutFunction function = part.function();
     if (growth <= TickWindows.STRETCH_GROWTH || function.isConstant()) {
-      long parts = function.countParts();
-      boolean fits = parts <= partsLeft;
-      partsLeft -= fits ? parts : 0;
       byFirstTick.put(
-          ticks.first(), new Stretch(ticks, part.box(), function.greatest, fits ? function : null));
+          ticks.first(), new Stretch(ticks, part.box(), function.greatest, ifItFits(function, 0)));
     } else {
       // Restricting at every other halving builds far fewer parts.
       for (TickRange half : List.of(ticks.early(), ticks.late())) {
