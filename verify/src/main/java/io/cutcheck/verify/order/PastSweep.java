@@ -5,10 +5,8 @@ import io.cutcheck.verify.limits.CheckerLimitReached;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.run.Run;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Goes through the events, each after all that precede it, and knows the past of the present one.
@@ -16,17 +14,17 @@ import java.util.stream.IntStream;
  * so the ticks' labels give the rest.
  */
 public final class PastSweep {
-  private static final int ENTRIES_PER_STEP = 16;
+  private static final int LONGS_PER_STEP = 4;
+  private static final int STEPS_PER_CHARGE = 1024;
 
   private final Run run;
   private final HappenedBefore order;
   private final Meter meter;
 
-  /** By process, its place in a clock. Those that nobody asks about share the place 0. */
-  private final int[] places;
+  private final ClockLayout layout;
 
-  /** By place, one more than the last event that messages put in the present one's past. */
-  private int[] clock;
+  /** The states that messages put in the present event's past. */
+  private long[] clock;
 
   private int lastTick;
 
@@ -39,17 +37,13 @@ public final class PastSweep {
     this.run = order.run();
     this.order = order;
     this.meter = meter;
-    this.places = new int[run.processes()];
-    int width = 1;
-    for (int process = 0; process < places.length; process++) {
-      places[process] = followed.test(process) ? width++ : 0;
-    }
-    this.clock = new int[width];
+    this.layout = new ClockLayout(run, followed);
+    this.clock = new long[layout.longs()];
   }
 
   /** Whether an event of this process is the present one, or before it. */
   public boolean has(int process, int event) {
-    return clock[places[process]] > event
+    return layout.state(clock, process) > event - run.first(process)
         || lastTick > 0 && order.firstTickAfter(event) <= lastTick;
   }
 
@@ -70,48 +64,63 @@ public final class PastSweep {
     int[] receipts = run.firstReceipts();
     int[] sends = run.sendsReceived();
     int[] uses = new int[run.events()];
-    IntStream.range(0, receipts[run.events()]).forEach(slot -> uses[sends[slot]]++);
+    for (int slot = receipts[run.events()] - 1; slot >= 0; slot--) {
+      uses[sends[slot]]++;
+    }
     int width = clock.length;
     requireRoom(run.processes());
-    int[][] latest = new int[run.processes()][width];
-    int[] lastReceipt = new int[run.processes()];
-    // A sender's clock is followed by its uses. Its entry in uses is then its number in this list.
-    List<int[]> kept = new ArrayList<>();
+    long[][] latest = new long[run.processes()][width];
+    int[] stateOfReceipt = new int[run.processes()];
+    // A sender's clock is followed by its uses. Its entry in uses is then its number in this array.
+    long[][] kept = new long[0][];
+    int keptCount = 0;
     IntArrayList free = new IntArrayList();
+    long steps = 0;
     for (int event : inOrder()) {
       int process = run.processOf(event);
-      clock = latest[process];
-      for (int slot = receipts[event]; slot < receipts[event + 1]; slot++) {
-        int[] sent = kept.get(uses[sends[slot]]);
-        if (sent[places[process]] > lastReceipt[process]) {
-          // Only its own entry has risen since an event that the sender has.
-          System.arraycopy(sent, 0, clock, 0, width);
+      int state = event - run.first(process) + 1;
+      long[] own = latest[process];
+      for (int slot = receipts[event], end = receipts[event + 1]; slot < end; slot++) {
+        int number = uses[sends[slot]];
+        long[] sent = kept[number];
+        if (layout.state(sent, process) >= stateOfReceipt[process]) {
+          // Only its own entry has risen since a state that the sender has.
+          System.arraycopy(sent, 0, own, 0, width);
         } else {
-          raise(clock, sent);
+          layout.raise(own, sent);
         }
-        lastReceipt[process] = event;
+        stateOfReceipt[process] = state;
+        steps += width / LONGS_PER_STEP;
         if (--sent[width] == 0) {
-          free.push(uses[sends[slot]]);
+          free.push(number);
         }
       }
-      meter.charge(2 + (long) (receipts[event + 1] - receipts[event]) * width / ENTRIES_PER_STEP);
-      clock[places[process]] = places[process] == 0 ? 0 : event + 1;
+      steps += 2;
+      if (steps >= STEPS_PER_CHARGE) {
+        meter.charge(steps);
+        steps = 0;
+      }
+      layout.setState(own, process, state);
+      clock = own;
       lastTick = order.lastTickBefore(event);
       if (uses[event] > 0) {
         if (free.isEmpty()) {
-          free.push(kept.size());
-          kept.add(new int[width + 1]);
-          requireRoom((long) latest.length + kept.size());
+          requireRoom(latest.length + keptCount + 1L);
+          kept = ObjectArrays.grow(kept, keptCount + 1);
+          kept[keptCount] = new long[width + 1];
+          free.push(keptCount++);
         }
-        int[] copy = kept.get(free.topInt());
-        System.arraycopy(clock, 0, copy, 0, width);
+        long[] copy = kept[free.topInt()];
+        System.arraycopy(own, 0, copy, 0, width);
         copy[width] = uses[event];
         uses[event] = free.popInt();
       }
       if (test.test(event)) {
+        meter.charge(steps);
         return true;
       }
     }
+    meter.charge(steps);
     return false;
   }
 
@@ -135,14 +144,8 @@ public final class PastSweep {
   }
 
   private void requireRoom(long clocks) {
-    if (clocks * clock.length > CheckerLimits.SWEPT_CLOCK_ENTRIES) {
+    if (clocks * clock.length * (Long.BYTES / Integer.BYTES) > CheckerLimits.SWEPT_CLOCK_ENTRIES) {
       throw new CheckerLimitReached("the run's vector clocks are too large for the checker");
-    }
-  }
-
-  private static void raise(int[] clock, int[] other) {
-    for (int process = 0; process < clock.length; process++) {
-      clock[process] = Math.max(clock[process], other[process]);
     }
   }
 }
