@@ -94,7 +94,13 @@ public final class MaximumClosure {
   }
 
   public Maximum maximum() {
-    int[] best = goodGuess();
+    return maximumFrom(order.least());
+  }
+
+  /** The same, where a cut is known. The more it weighs, the fewer windows need a flow. */
+  public Maximum maximumFrom(int[] known) {
+    int[] guess = goodGuess();
+    int[] best = sum.weightAt(known) > sum.weightAt(guess) ? known : guess;
     long weight = sum.weightAt(best);
     List<SumBound.Window> flows = new ArrayList<>();
     for (Window next = window(0, weight + 1);

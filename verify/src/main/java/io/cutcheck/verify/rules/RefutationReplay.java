@@ -141,7 +141,7 @@ final class RefutationReplay {
 
   private OpenCase withoutRepaid(OpenCase open) {
     List<GroundTerm> left =
-        RepaymentCheck.openAmong(open.term().disjuncts(), open.cuts().order(), forms, meter);
+        RepaymentCheck.openAmong(open.term().disjuncts(), open.cuts().order(), meter);
     return open.with(left.isEmpty() ? Constant.ZERO : new TermBuilder(meter).extreme(true, left));
   }
 

@@ -9,10 +9,10 @@ import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Local;
 import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.cutcheck.verify.term.GroundTerm.Traffic;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -27,6 +27,7 @@ public final class RepaymentCheck {
   private static final int LOOKS_PER_ENTRY = 2048;
 
   private static final int STEPS_PER_ENTRY = 10;
+  private static final int LOOKS_PER_CHARGE = 1024;
 
   private static final class Account {
     /** The inequality's left side at the empty cut, plus the debts. It is met from 0 on. */
@@ -34,10 +35,10 @@ public final class RepaymentCheck {
 
     long looksLeft;
 
-    // The credits, from the oldest on.
-    final IntArrayList processes = new IntArrayList();
-    final IntArrayList events = new IntArrayList();
-    final LongArrayList amounts = new LongArrayList();
+    /** The credits, from the oldest on: the process and the event in one long, then the amount. */
+    long[] credits = LongArrays.EMPTY_ARRAY;
+
+    int size;
 
     boolean holds() {
       return margin < 0 && looksLeft >= 0;
@@ -46,37 +47,43 @@ public final class RepaymentCheck {
 
   private final Run run;
   private final Meter meter;
-  private final BitSet creditors = new BitSet();
 
-  /** By event, its last entry, counted from 1. */
+  /** By process, how many of its entries lower a sum. */
+  private final int[] falls;
+
+  private final List<Account> accounts = new ArrayList<>();
+
+  /** By event, the place of its last entry, or 0. */
   private final int[] lastEntry;
 
-  // By entry.
-  private final IntArrayList earlierEntries = IntArrayList.of(0);
-  private final LongArrayList changes = LongArrayList.of(0);
-  private final List<Account> accounts = new ArrayList<>(List.of(new Account()));
+  /** For each entry, the event's earlier one and the account in one long, and then the change. */
+  private final LongArrayList entries = LongArrayList.of(0, 0);
+
+  private long looksUncharged;
 
   private RepaymentCheck(Run run, Meter meter) {
     this.run = run;
     this.meter = meter;
     meter.charge(run.events());
+    this.falls = new int[run.processes()];
     this.lastEntry = new int[run.events()];
   }
 
   /** The disjuncts, less some that are false at every consistent cut. */
   public static List<GroundTerm> openAmong(
-      List<GroundTerm> disjuncts, HappenedBefore order, LinearForms forms, Meter meter) {
+      List<GroundTerm> disjuncts, HappenedBefore order, Meter meter) {
     var check = new RepaymentCheck(order.run(), meter);
-    List<Account> own = disjuncts.stream().map(it -> check.accountOf(it, forms)).toList();
-    var sweep = new PastSweep(order, meter, check.creditors::get);
+    disjuncts.forEach(check::addAccount);
+    var sweep = new PastSweep(order, meter, it -> check.falls[it] > 0);
     try {
       sweep.anyEvent(event -> check.book(event, sweep));
     } catch (CheckerLimitReached _) {
       return disjuncts;
     }
+    meter.charge(check.looksUncharged);
     List<GroundTerm> open = new ArrayList<>();
     for (int at = 0; at < disjuncts.size(); at++) {
-      if (!own.get(at).holds()) {
+      if (!check.accounts.get(at).holds()) {
         open.add(disjuncts.get(at));
       }
     }
@@ -84,50 +91,81 @@ public final class RepaymentCheck {
   }
 
   /** That of its widest inequality. Without one, the account is closed from the start. */
-  private Account accountOf(GroundTerm disjunct, LinearForms forms) {
-    var account = new Account();
+  private void addAccount(GroundTerm disjunct) {
+    accounts.add(new Account());
     disjunct.conjuncts().stream()
         .filter(Threshold.class::isInstance)
         .map(Threshold.class::cast)
         .max(Comparator.comparingInt(it -> Inequality.partsOf(it.term()).size()))
-        .map(forms::marginOf)
-        .filter(margin -> margin.high() < 0)
-        .ifPresent(margin -> open(account, margin));
-    return account;
+        .map(Inequality::of)
+        .ifPresent(it -> open(accounts.getLast(), it));
   }
 
-  private void open(Account account, LinearForm margin) {
-    account.margin = margin.high();
-    for (Part part : Inequality.partsOf(margin.weights().total(run, meter))) {
-      Local weight = (Local) part.term();
-      long factor = Math.multiplyExact(part.factor(), margin.unit());
-      meter.charge((long) STEPS_PER_ENTRY * weight.pieces());
-      for (int piece = weight.first(); piece < weight.last(); piece++) {
-        long change =
-            Math.multiplyExact(
-                factor, Math.subtractExact(weight.values()[piece + 1], weight.values()[piece]));
-        int event = run.first(weight.process()) + weight.end(piece) - 1;
-        earlierEntries.add(lastEntry[event]);
-        lastEntry[event] = changes.size();
-        changes.add(change);
-        accounts.add(account);
-        account.looksLeft += LOOKS_PER_ENTRY;
-        if (change < 0) {
-          creditors.set(weight.process());
+  private void open(Account account, Inequality inequality) {
+    account.margin = inequality.constant();
+    for (Part part : inequality.parts()) {
+      long first =
+          switch (part.term()) {
+            case Local it -> Math.multiplyExact(part.factor(), it.values()[it.first()]);
+            case Traffic _ -> 0;
+            default -> part.max();
+          };
+      account.margin = Math.addExact(account.margin, first);
+    }
+    if (account.margin < 0) {
+      int before = entries.size();
+      inequality.parts().forEach(this::enter);
+      account.looksLeft = (long) LOOKS_PER_ENTRY * (entries.size() - before) / 2;
+    }
+  }
+
+  /** Enters the part's changes for the last account. */
+  private void enter(Part part) {
+    if (part.term() instanceof Local local) {
+      meter.charge((long) STEPS_PER_ENTRY * local.pieces());
+      long[] values = local.values();
+      int before = run.first(local.process()) - 1;
+      for (int piece = local.first(); piece < local.last(); piece++) {
+        long change = Math.subtractExact(values[piece + 1], values[piece]);
+        enter(before + local.end(piece), Math.multiplyExact(part.factor(), change));
+      }
+    } else if (part.term() instanceof Traffic(int[] messages, long[] weights, _, _)) {
+      meter.charge((long) STEPS_PER_ENTRY * messages.length);
+      for (int at = 0; at < messages.length; at++) {
+        long weight = Math.multiplyExact(part.factor(), weights[at]);
+        enter(run.send(messages[at]), weight);
+        if (run.receive(messages[at]) != Run.LOST) {
+          enter(run.receive(messages[at]), Math.negateExact(weight));
         }
       }
     }
   }
 
+  /** An event has one entry in an account, so one that passes an amount on leaves no credit. */
+  private void enter(int event, long change) {
+    int entry = lastEntry[event];
+    if (entry == 0 || (int) entries.getLong(entry) != accounts.size() - 1) {
+      lastEntry[event] = entries.size();
+      entries.add((long) entry << Integer.SIZE | accounts.size() - 1);
+      entries.add(0);
+    }
+    int place = lastEntry[event] + 1;
+    long before = entries.getLong(place);
+    long after = Math.addExact(before, change);
+    entries.set(place, after);
+    falls[run.processOf(event)] += (after < 0 ? 1 : 0) - (before < 0 ? 1 : 0);
+  }
+
   /** Always false, so that the sweep goes on. */
   private boolean book(int event, PastSweep sweep) {
-    for (int entry = lastEntry[event]; entry > 0; entry = earlierEntries.getInt(entry)) {
-      Account account = accounts.get(entry);
-      long change = changes.getLong(entry);
+    long[] all = entries.elements();
+    for (int entry = lastEntry[event]; entry > 0; entry = (int) (all[entry] >> Integer.SIZE)) {
+      Account account = accounts.get((int) all[entry]);
+      long change = all[entry + 1];
       if (account.holds() && change < 0) {
-        account.processes.add(run.processOf(event));
-        account.events.add(event);
-        account.amounts.add(Math.negateExact(change));
+        account.credits = LongArrays.grow(account.credits, account.size + 2);
+        account.credits[account.size++] = (long) run.processOf(event) << Integer.SIZE | event;
+        account.credits[account.size++] = Math.negateExact(change);
       } else if (account.holds()) {
         account.margin += debtOf(change, account, sweep);
       }
@@ -136,32 +174,31 @@ public final class RepaymentCheck {
   }
 
   private long debtOf(long rise, Account account, PastSweep sweep) {
-    int[] processes = account.processes.elements();
-    int[] events = account.events.elements();
-    long[] amounts = account.amounts.elements();
-    int count = account.events.size();
-    int oldest = count;
+    long[] credits = account.credits;
+    int oldest = account.size;
     long debt = rise;
     while (debt > 0 && oldest > 0) {
-      oldest--;
-      if (sweep.has(processes[oldest], events[oldest])) {
-        long used = Math.min(debt, amounts[oldest]);
-        amounts[oldest] -= used;
+      oldest -= 2;
+      if (sweep.has((int) (credits[oldest] >> Integer.SIZE), (int) credits[oldest])) {
+        long used = Math.min(debt, credits[oldest + 1]);
+        credits[oldest + 1] -= used;
         debt -= used;
       }
     }
-    meter.charge(count - oldest);
-    account.looksLeft -= count - oldest;
-    int size = oldest;
-    for (int at = oldest; at < count; at++) {
-      processes[size] = processes[at];
-      events[size] = events[at];
-      amounts[size] = amounts[at];
-      size += amounts[at] > 0 ? 1 : 0;
+    int looks = (account.size - oldest) / 2;
+    account.looksLeft -= looks;
+    looksUncharged += looks;
+    if (looksUncharged >= LOOKS_PER_CHARGE) {
+      meter.charge(looksUncharged);
+      looksUncharged = 0;
     }
-    account.processes.size(size);
-    account.events.size(size);
-    account.amounts.size(size);
+    int size = oldest;
+    for (int at = oldest; at < account.size; at += 2) {
+      credits[size] = credits[at];
+      credits[size + 1] = credits[at + 1];
+      size += credits[at + 1] > 0 ? 2 : 0;
+    }
+    account.size = size;
     return debt;
   }
 }
