@@ -201,10 +201,8 @@ final class RefutationReplay {
       return disjunction.disjuncts();
     }
     Windows windows = windowCache.ofLongestChain(true, meter);
-    var bounds = new WindowBounds(windowCache.whole().run(), windows, meter);
-    return disjunction.disjuncts().stream()
-        .filter(it -> !bounds.possible(it, windows.occupied()).isEmpty())
-        .toList();
+    return WindowBounds.possibleAmong(
+        disjunction.disjuncts(), windows, windowCache.whole().run(), meter);
   }
 
   /** The refutations of the cases with just these processes, or else of those with more. */

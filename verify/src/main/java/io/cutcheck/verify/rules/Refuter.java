@@ -5,12 +5,14 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.limits.CheckerLimits;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.WindowCache;
+import io.cutcheck.verify.order.Windows;
 import io.cutcheck.verify.rules.OpenCase.Stage;
 import io.cutcheck.verify.sums.ConjunctSlice;
 import io.cutcheck.verify.sums.LinearForms;
 import io.cutcheck.verify.term.GroundTerm;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.Restriction;
+import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -85,9 +87,23 @@ final class Refuter {
     if (open.stage() == Stage.SEARCH) {
       return splitter.inTwoOrMore(open);
     }
-    return splitter
-        .byFewDisjuncts(open)
-        .orElseGet(() -> isFalseInSharedWindows(open) ? List.of() : afterElimination(open));
+    return splitter.byFewDisjuncts(open).orElseGet(() -> afterSharedWindows(open));
+  }
+
+  /** The disjuncts that bounds rule out in every window are dropped, which spares each a pass. */
+  private List<OpenCase> afterSharedWindows(OpenCase open) {
+    if (open.stage() != Stage.WHOLE) {
+      return afterElimination(open);
+    }
+    Windows windows = windowCache.ofLongestChain(true, meter);
+    List<GroundTerm> all = open.term().disjuncts();
+    List<GroundTerm> left = WindowBounds.possibleAmong(all, windows, open.cuts().run(), meter);
+    if (left.isEmpty()) {
+      return List.of();
+    }
+    return 2 * left.size() > all.size()
+        ? afterElimination(open)
+        : List.of(open.with(new TermBuilder(meter).extreme(true, left)));
   }
 
   /**
@@ -107,11 +123,5 @@ final class Refuter {
                 .limit(CheckerLimits.MOST_DISJUNCTS)
                 .anyMatch(sums -> Lists.all(sums, it -> narrow(open.with(it)).isEmpty()));
     return closes ? List.of() : splitter.inTwoOrMore(open);
-  }
-
-  private boolean isFalseInSharedWindows(OpenCase open) {
-    return open.stage() == Stage.WHOLE
-        && WindowBounds.refute(
-            open.term(), windowCache.ofLongestChain(true, meter), open.cuts().run(), meter);
   }
 }

@@ -56,6 +56,14 @@ public final class WindowBounds {
     return new WindowBounds(run, windows, meter).possible(condition, windows.occupied()).isEmpty();
   }
 
+  /** The conditions, less those that bounds show to be false in every window. */
+  public static List<GroundTerm> possibleAmong(
+      List<GroundTerm> conditions, Windows windows, Run run, Meter meter) {
+    var bounds = new WindowBounds(run, windows, meter);
+    BitSet occupied = windows.occupied();
+    return conditions.stream().filter(it -> !bounds.possible(it, occupied).isEmpty()).toList();
+  }
+
   /** Those of the windows in which the condition may be true, as a new set. */
   public BitSet possible(GroundTerm condition, BitSet among) {
     meter.charge(8 + size / 64);
