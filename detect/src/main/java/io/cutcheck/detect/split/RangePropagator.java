@@ -21,6 +21,11 @@ import io.cutcheck.trace.Messages;
 final class RangePropagator {
   private static final int STEPS_PER_PART = 3;
 
+  /**
+   * With more, each round would read them all to move the box's ends a little. A split is better.
+   */
+  private static final int MOST_MESSAGES = 4096;
+
   private final TickBox box;
   private final Events events;
   private final Meter meter;
@@ -40,7 +45,9 @@ final class RangePropagator {
     } else if (part instanceof StepSpan steps) {
       return requireSteps(steps, least, most);
     } else if (part instanceof OpenMessages messages) {
-      return !range.isNarrow() || requireMessages(messages, least, most);
+      return !range.isNarrow()
+          || messages.sends.length > MOST_MESSAGES
+          || requireMessages(messages, least, most);
     }
     Composite whole = (Composite) part;
     meter.charge((long) STEPS_PER_PART * whole.operands.length);

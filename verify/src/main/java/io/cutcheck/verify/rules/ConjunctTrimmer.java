@@ -16,6 +16,9 @@ import io.cutcheck.verify.term.GroundTerm.Traffic;
  * is left.
  */
 record ConjunctTrimmer(ShrinkingBox box, Run run, Meter meter) {
+  /** Barring goes round all messages and gains only at the ends, so a wider box is split first. */
+  private static final int MOST_BARRED = 4096;
+
   /** The term has been restricted to the box, or to a larger one. */
   boolean trim(GroundTerm term) {
     meter.charge(term.conjuncts().size());
@@ -42,7 +45,7 @@ record ConjunctTrimmer(ShrinkingBox box, Run run, Meter meter) {
   private boolean trim(Part part, long slack) {
     return switch (part.term()) {
       case Local it -> keepAtLeast(it, part.factor(), part.max() - slack);
-      case Traffic it -> bar(it, part.factor(), slack);
+      case Traffic it -> it.messages().length > MOST_BARRED || bar(it, part.factor(), slack);
       default -> true;
     };
   }

@@ -33,6 +33,9 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
   /** It stops once it has given up on so many more disjuncts than it has refuted. */
   private static final int MOST_MISSES = 8;
 
+  /** The sums that a repayment leaves come near their bounds, which is where boxes fail. */
+  private static final int MOST_MISSES_ON_UNPAID = 2;
+
   @Override
   public Optional<Conclusion> apply(UnnormalisedGoal goal, PlanningContext context) {
     if (goal.order().openCount() < EngineLimits.LEAST_EVENTS_FOR_BOXES) {
@@ -43,9 +46,10 @@ public final class BoxRule implements Rule<UnnormalisedGoal> {
     List<Formula> left = new ArrayList<>();
     int processCount = goal.order().events().processCount();
     int misses = 0;
+    int mostMisses = goal.isUnpaid() ? MOST_MISSES_ON_UNPAID : MOST_MISSES;
     for (Formula disjunct : disjuncts) {
       int passes =
-          misses < MOST_MISSES ? CaseShapes.passesFor(disjunct, disjuncts.size(), processCount) : 0;
+          misses < mostMisses ? CaseShapes.passesFor(disjunct, disjuncts.size(), processCount) : 0;
       if (passes == 0) {
         left.add(disjunct);
         continue;
