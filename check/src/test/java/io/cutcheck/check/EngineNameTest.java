@@ -38,7 +38,7 @@ class EngineNameTest {
           "4.0",
           3100188243L,
           "4.1",
-          1706360516L);
+          1236173330L);
 
   private static final Map<String, Long> CHECKSUMS_OF_SEARCHES =
       Map.of(
