@@ -31,7 +31,7 @@ class WorkInVainTest {
     }
     String all = IntStream.range(0, has.length).mapToObj("'%d':1"::formatted).collect(joining(","));
     IntStream.range(0, 16).forEach(user -> add("u" + user, "'init':{'has':{%s}}", all));
-    for (int move = 0; move < 300_000; move++) {
+    for (int move = 0; move < 600_000; move++) {
       int key = random.nextInt(has.length);
       int from = random.nextInt(16);
       int to = random.nextInt(16);
@@ -49,7 +49,7 @@ class WorkInVainTest {
             CheckOptions.DEFAULT.withCertify(false));
 
     assertThat(verdict.status()).isEqualTo(Status.NEVER_HELD);
-    assertThat(verdict.stats().get("steps")).isLessThan(17_000_000);
+    assertThat(verdict.stats().get("steps")).isLessThan(39_000_000);
   }
 
   /**

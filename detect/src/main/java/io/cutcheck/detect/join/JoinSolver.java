@@ -72,7 +72,7 @@ public final class JoinSolver {
     return new JoinSolver(order, indexes, 0, stepsOnWideCases);
   }
 
-  /** A solver that soon gives up once a case depends on many processes. */
+  /** A solver that soon gives up on cases that depend on many processes. */
   public JoinSolver forShortTurn() {
     return new JoinSolver(order, indexes, stepsForEarlierMatch, EngineLimits.STEPS_ON_WIDE_CASES);
   }

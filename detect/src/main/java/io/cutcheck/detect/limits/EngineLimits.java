@@ -112,12 +112,12 @@ public final class EngineLimits {
   public static final int HALVING_PROCESSES = 20;
 
   /**
-   * A join that splits one case by more processes than this finds a match soon or seldom ends. So a
-   * short turn then has only so many steps left. See journal/work-in-vain.md.
+   * A join that splits cases by more processes than this settles them soon or seldom ends. So a
+   * short turn has only so many steps for those. See journal/work-in-vain.md.
    */
   public static final int NARROW_CASE_PROCESSES = 6;
 
-  public static final long STEPS_ON_WIDE_CASES = 3_000_000;
+  public static final long STEPS_ON_WIDE_CASES = 8_000_000;
 
   // The largest formulas that a rule takes.
 

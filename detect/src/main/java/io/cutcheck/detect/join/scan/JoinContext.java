@@ -52,8 +52,8 @@ public final class JoinContext {
   /** The names that stand for their messages whether or not the cut has these. */
   List<BoundName> fixedMessages = List.of();
 
-  /** The steps that are left once a case has been split by many processes. */
-  long stepsOnWideCases = Long.MAX_VALUE;
+  /** The steps that are left for testing cases that have been split by many processes. */
+  private long stepsOnWideCases = Long.MAX_VALUE;
 
   /** The names of each nest of loops, for the plan. */
   final List<List<JoinPlan.Name>> loops = new ArrayList<>();
@@ -94,6 +94,13 @@ public final class JoinContext {
   public JoinContext allowingWideCases(long steps) {
     stepsOnWideCases = steps;
     return this;
+  }
+
+  void spendOnWideCases(long steps) {
+    stepsOnWideCases -= steps;
+    if (stepsOnWideCases < 0) {
+      throw new JoinAbandoned();
+    }
   }
 
   /** The first of so many slots that nothing else in this join uses. */
