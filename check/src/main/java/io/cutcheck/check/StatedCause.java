@@ -17,6 +17,7 @@ import io.cutcheck.verify.witness.CutEvaluator.BoundMember;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Gives a failure the key that its question's {@code cause} states. That is evaluated at the
@@ -26,7 +27,15 @@ import java.util.Optional;
  * @param binding what the names of a leading {@code for} stand for, if the query has one
  */
 record StatedCause(Question question, WitnessExplainer explainer, List<BoundMember> binding) {
+  /** What a cause comes to at one cut, as a key and item by item. */
+  record Value(Cause.Reading reading, String key, List<Expr> literals) {}
+
   Verdict addTo(Verdict verdict) {
+    return addTo(verdict, _ -> List.of());
+  }
+
+  /** {@code further} gives the keys of the run's other causes. */
+  Verdict addTo(Verdict verdict, Function<Value, List<String>> further) {
     if (!verdict.isUnexpected() || question.notes().cause().isEmpty()) {
       return verdict;
     }
@@ -37,7 +46,9 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
             .map(Outcome.Witness::cut)
             .orElseGet(explainer.trace().events()::fullCut);
     try {
-      return key(explainer.valuesOfFacts(cut)).map(key -> withKey(verdict, key)).orElse(verdict);
+      return value(explainer.valuesOfFacts(cut))
+          .map(it -> withFurther(withKey(verdict, it.key), further.apply(it)))
+          .orElse(verdict);
     } catch (QueryError e) {
       return warned(verdict, "does not fit this run: " + e.getMessage());
     } catch (OutOfSteps | CheckerLimitReached _) {
@@ -48,16 +59,17 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
   }
 
   /** Empty if the witness makes true no {@code any} whose names the cause reads. */
-  private Optional<String> key(WitnessValues values) {
+  Optional<Value> value(WitnessValues values) {
     CutEvaluator evaluator = values.evaluator();
     for (Cause.Reading reading : question.notes().cause().orElseThrow().readings()) {
       Optional<List<BoundMember>> names = namesFor(reading, evaluator);
       if (names.isPresent()) {
         List<CauseFit> items = CauseFit.of(reading, question, explainer.trace());
         boolean isTuple = reading.value().isTuple();
-        String text =
-            String.join(", ", Lists.map(items, it -> spell(it, isTuple, values, names.get())));
-        return Optional.of(CauseKeys.stated(isTuple ? "(" + text + ")" : text));
+        List<Expr> literals = Lists.map(items, it -> literal(it, values, names.get()));
+        String text = String.join(", ", Lists.map(literals, it -> spell(it, isTuple)));
+        return Optional.of(
+            new Value(reading, CauseKeys.stated(isTuple ? "(" + text + ")" : text), literals));
       }
     }
     return Optional.empty();
@@ -79,17 +91,29 @@ record StatedCause(Question question, WitnessExplainer explainer, List<BoundMemb
     return found.stream().findFirst();
   }
 
-  private static String spell(
-      CauseFit item, boolean quoted, WitnessValues values, List<BoundMember> names) {
+  private static Expr literal(CauseFit item, WitnessValues values, List<BoundMember> names) {
     CutEvaluator evaluator = values.evaluator();
+    Expr value = item.value();
     return switch (item.type()) {
-      case BOOLEAN -> Boolean.toString(evaluator.value(item.value(), names) != 0);
-      case INTEGER -> evaluator.keyText(item.value(), names);
-      case STRING -> {
-        String text = evaluator.keyText(values.branchOf(item.value()), names);
-        yield quoted || needsQuotes(text) ? Json.quote(text) : text;
-      }
+      case BOOLEAN -> new Expr.BooleanLiteral(evaluator.value(value, names) != 0, value.span());
+      case INTEGER ->
+          new Expr.IntegerLiteral(Long.parseLong(evaluator.keyText(value, names)), value.span());
+      case STRING ->
+          new Expr.StringLiteral(evaluator.keyText(values.branchOf(value), names), value.span());
     };
+  }
+
+  private static String spell(Expr literal, boolean quoted) {
+    return switch (literal) {
+      case Expr.StringLiteral(String text, _) ->
+          quoted || needsQuotes(text) ? Json.quote(text) : text;
+      case Expr.IntegerLiteral(long value, _) -> Long.toString(value);
+      default -> Boolean.toString(((Expr.BooleanLiteral) literal).value());
+    };
+  }
+
+  private static Verdict withFurther(Verdict verdict, List<String> keys) {
+    return keys.isEmpty() ? verdict : verdict.withDetail(Cause.FURTHER, Json.strings(keys));
   }
 
   /** Bare, it would look like no key, like a batch's overflow, or like one of those in quotes. */

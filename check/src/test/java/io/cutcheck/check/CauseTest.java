@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutcheck.query.Cause;
 import io.cutcheck.query.ClockSkew;
 import io.cutcheck.query.Json;
+import io.cutcheck.query.Lists;
 import io.cutcheck.query.Question;
 import io.cutcheck.query.Status;
 import io.cutcheck.query.Suite;
@@ -14,6 +15,7 @@ import io.cutcheck.query.Verdict;
 import io.cutcheck.testkit.RandomRun;
 import io.cutcheck.trace.Trace;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,6 +178,47 @@ class CauseTest {
             event.formatted("commit", "'a'", send.formatted("A", "c", "ok", 1, 1))
                 + event.formatted(secondPut, "'b'", send.formatted("B", "c", "ok", 2, 2))
                 + event.formatted(get, "'g'", send.formatted("G", "c", "ok", 3, 1))));
+  }
+
+  /** The state that "renew" makes bad lasts through "tick", which is no cause. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          possibly any(p.stale for p in procs)                           | label(p)                    | renew;restart;steal
+          possibly is_stale                                              | how(q)                      | renew;restart;steal
+          possibly any(p.stale for p in procs)                           | p.term                      | 1;2;3
+          possibly any(p.stale for p in procs)                           | (name(p), p.term > 1)       | ("a", false);("a", true);("b", true)
+          possibly any(p.stale for p in procs)                           | "one bug"                   | one bug
+          possibly proc("a").stale                                       | label(proc("a"))            | renew;restart
+          possibly any(p.stale and q.stale for p, q in pairs(procs))     | p.term + q.term             | 4;5
+          possibly any(e.stale and not prev(e).stale for e in events)    | label(e)                    | renew;restart;steal
+          possibly any(p.term > 2 for p in procs) or proc("a").term == 9 | label(p)                    | steal
+          """)
+  void aFailureHasEachCauseWithWhichItBegins(String query, String cause, String keys)
+      throws Exception {
+    Trace trace =
+        run(
+            Map.of(
+                "a",
+                """
+                {'init':{'stale':false,'term':1}}
+                {'label':'renew','set':{'stale':true}}
+                {'label':'tick'}
+                {'label':'mend','set':{'stale':false}}
+                {'label':'restart','set':{'stale':true,'term':2}}
+                """,
+                "b",
+                """
+                {'init':{'stale':false,'term':1}}
+                {'label':'steal','set':{'stale':true,'term':3}}
+                {'label':'wait'}
+                """));
+    Verdict verdict = check(trace, first(query, cause));
+
+    assertThat(Lists.concat(List.of(keyOf(verdict)), verdict.texts(Cause.FURTHER)))
+        .containsExactlyInAnyOrder(keys.split(";"));
   }
 
   private static Suite suite(String query, String cause) throws SuiteError {

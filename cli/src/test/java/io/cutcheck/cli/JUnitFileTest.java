@@ -56,7 +56,7 @@ class JUnitFileTest {
                 fails ? ExitCode.UNEXPECTED : ExitCode.OK,
                 "held",
                 fails ? List.of("<".repeat(1000)) : List.of(),
-                fails ? new Fingerprint(name, "way " + run) : null,
+                fails ? List.of(new Fingerprint(name, "way " + run)) : List.of(),
                 ExitCode.OK,
                 null));
       }
@@ -103,11 +103,21 @@ class JUnitFileTest {
       known.add(print);
       cases.add(
           new JUnitCase(
-              "r" + run, "q", 0, ExitCode.UNEXPECTED, "", List.of(), print, ExitCode.OK, null));
+              "r" + run,
+              "q",
+              0,
+              ExitCode.UNEXPECTED,
+              "",
+              List.of(),
+              List.of(print),
+              ExitCode.OK,
+              null));
     }
-    assertThat(cases.all(known::contains)).allMatch(it -> known.contains(it.print()));
+    assertThat(cases.all(known::contains)).allMatch(it -> known.containsAll(it.prints()));
 
     known.remove(new Fingerprint("q", "reason 4900"));
-    assertThat(cases.all(known::contains)).filteredOn(it -> !known.contains(it.print())).hasSize(1);
+    assertThat(cases.all(known::contains))
+        .filteredOn(it -> !known.containsAll(it.prints()))
+        .hasSize(1);
   }
 }

@@ -16,6 +16,9 @@ public record Cause(String written, List<Reading> readings) {
   /** The key of a verdict's details under which its value lies, as a text. */
   public static final String DETAIL = "cause";
 
+  /** The same, for a list of the other values with which the question fails in that run. */
+  public static final String FURTHER = "further_causes";
+
   /** The key under which a batch counts the fingerprints beyond its limit. No cause has it. */
   public static final String OTHER_REASONS = "other reasons";
 

@@ -105,9 +105,14 @@ public record Verdict(
 
   /** The questions whose failures explain this one's. */
   public List<String> followsFrom() {
+    return texts(Consequences.KEY);
+  }
+
+  /** A detail that is a list of strings. It is empty if there is none. */
+  public List<String> texts(String key) {
     try {
-      return details.get(Consequences.KEY) instanceof Json names
-          ? JsonReader.parse(names.toBytes(), json -> json.list(JsonReader::string))
+      return details.get(key) instanceof Json list
+          ? JsonReader.parse(list.toBytes(), json -> json.list(JsonReader::string))
           : List.of();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

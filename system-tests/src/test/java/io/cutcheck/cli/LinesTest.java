@@ -75,6 +75,38 @@ class LinesTest {
   }
 
   @Test
+  void anOpenBugHidesNoOtherCauseInItsRuns() throws IOException {
+    Team team = team("causes", Role.WRITE);
+    Files.writeString(
+        team.suite(), "[x]\nquery = 'possibly any(p.x for p in procs)'\ncause = 'label(p)'\n");
+    assertThat(team.night("mon", "", runWith("renew")).exit()).isOne();
+    Path junit = folder.resolve("causes.xml");
+    Ran both =
+        team.submit("7", "", runWith("renew", "restart"), GATE, "--base=main", "--junit", junit);
+
+    assertThat(both.exit()).isOne();
+    assertThat(both.out()).contains("further cause: restart");
+    assertThat(Files.readString(junit))
+        .contains("<failure", "further cause: restart")
+        .doesNotContain("<skipped");
+    assertThat(team.command("issues", "causes").out()).contains("restart");
+    assertThat(team.night("tue", "", runWith("renew", "restart")).exit()).isOne();
+    assertThat(team.night("wed", "", runWith("restart", "renew")).exit()).isZero();
+  }
+
+  /** Each of these events makes x true for a while. */
+  private static Path runWith(String... labels) throws IOException {
+    Path run = Files.createTempDirectory(folder, "causes-");
+    var log = new StringBuilder("{'init':{'x':false}}\n");
+    for (String label : labels) {
+      log.append("{'label':'%s','set':{'x':true}}\n{'set':{'x':false}}\n".formatted(label));
+    }
+    log.append("{'end':%d}\n".formatted(2 * labels.length));
+    Files.writeString(run.resolve("a.jsonl"), log.toString().replace('\'', '"'));
+    return run;
+  }
+
+  @Test
   void aMuteSaysWhatItCovers() throws IOException {
     Team team = team("covers", Role.WRITE);
     String id = Team.issueOf(team.night("mon", "xx", "--runs=4"));

@@ -40,7 +40,7 @@ public final class ExitTally {
         unknownStrings.add(verdict.name(), verdict.status(), UnknownStrings.in(verdict));
       }
     }
-    failures.addAll(RunFingerprints.of(report).values());
+    RunFingerprints.allOf(report).values().forEach(failures::addAll);
   }
 
   /** Under {@code --strict}, the questions with a string or label that none of these runs has. */

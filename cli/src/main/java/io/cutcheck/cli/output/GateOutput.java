@@ -75,15 +75,16 @@ final class GateOutput implements ResultPrinter.Sink {
     if (!report.warnings().isEmpty()) {
       note(report.warnings(), ExitCode.OK, report.withVerdicts(List.of()), logs, origin);
     }
-    Map<String, Fingerprint> prints = RunFingerprints.of(report);
+    Map<String, List<Fingerprint>> prints = RunFingerprints.allOf(report);
     var byProblem = new LinkedHashMap<Object, List<Verdict>>();
     for (Verdict verdict : report.verdicts()) {
       if (ExitCode.of(verdict, true) != ExitCode.OK) {
-        Object key =
+        List<?> keys =
             verdict.isUnexpected()
                 ? prints.get(verdict.name())
-                : List.of(verdict.name(), verdict.status(), VerdictSummary.of(verdict).key());
-        byProblem.computeIfAbsent(key, _ -> new ArrayList<>()).add(verdict);
+                : List.of(
+                    List.of(verdict.name(), verdict.status(), VerdictSummary.of(verdict).key()));
+        keys.forEach(key -> byProblem.computeIfAbsent(key, _ -> new ArrayList<>()).add(verdict));
       }
     }
     byProblem.forEach(

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * One test case of a JUnit file.
  *
  * @param code what it would make the command exit with
- * @param print how it has failed, if the gate may excuse that; else null
+ * @param prints the ways in which it has failed, if the gate may excuse those
  * @param ifExcused the code that is left then
  * @param excuse why it is skipped, or null
  */
@@ -20,12 +20,12 @@ public record JUnitCase(
     ExitCode code,
     String message,
     List<String> text,
-    Fingerprint print,
+    List<Fingerprint> prints,
     ExitCode ifExcused,
     String excuse) {
 
   static JUnitCase of(String run, String name, ExitCode code, String message, List<String> text) {
-    return new JUnitCase(run, name, 0, code, message, text, null, code, null);
+    return new JUnitCase(run, name, 0, code, message, text, List.of(), code, null);
   }
 
   /** In the text, and not as properties, which few CI servers show. */
@@ -34,25 +34,25 @@ public record JUnitCase(
       return this;
     }
     List<String> lines = Stream.concat(text.stream(), origin.lines().stream()).toList();
-    return new JUnitCase(run, name, millis, code, message, lines, print, ifExcused, excuse);
+    return new JUnitCase(run, name, millis, code, message, lines, prints, ifExcused, excuse);
   }
 
   JUnitCase excusedBy(String why) {
     String reason = ifExcused == ExitCode.OK ? why : null;
-    return new JUnitCase(run, name, millis, ifExcused, message, text, null, ifExcused, reason);
+    return new JUnitCase(run, name, millis, ifExcused, message, text, List.of(), ifExcused, reason);
   }
 
   JUnitCase withOtherReasons() {
-    return failingAs(print == null ? null : print.withOtherReasons());
+    return failingAs(prints.stream().map(Fingerprint::withOtherReasons).distinct().toList());
   }
 
-  JUnitCase failingAs(Fingerprint other) {
-    return new JUnitCase(run, name, millis, code, message, text, other, ifExcused, excuse);
+  JUnitCase failingAs(List<Fingerprint> others) {
+    return new JUnitCase(run, name, millis, code, message, text, others, ifExcused, excuse);
   }
 
   /** As one case that stands for those of several runs. */
   JUnitCase standingFor(String suite, String title, long allMillis, List<String> lines) {
-    return new JUnitCase(suite, title, allMillis, code, message, lines, print, ifExcused, excuse);
+    return new JUnitCase(suite, title, allMillis, code, message, lines, prints, ifExcused, excuse);
   }
 
   /** The XML element that says how it went. */

@@ -10,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps a JUnit file readable and within the 30 MB that GitLab takes, whatever the number of runs.
@@ -42,7 +42,7 @@ public final class JUnitCases {
 
     void add(JUnitCase one) {
       runs++;
-      Optional.ofNullable(one.print()).ifPresent(prints::add);
+      prints.addAll(one.prints());
       millis += one.millis();
       if (names.size() < MOST_NAMES) {
         names.add(one.run());
@@ -52,7 +52,11 @@ public final class JUnitCases {
     /** It is excused only if all of its failures are. */
     JUnitCase asCase(String title, Predicate<Fingerprint> isExcused) {
       Fingerprint print =
-          prints.stream().filter(isExcused.negate()).findFirst().orElse(first.print());
+          prints.stream()
+              .filter(isExcused.negate())
+              .findFirst()
+              .or(() -> prints.stream().findFirst())
+              .orElse(null);
       String count = TextFormat.count(runs, "run");
       String text =
           first.code() == ExitCode.OK
@@ -63,7 +67,9 @@ public final class JUnitCases {
           print == null
               ? List.of(text)
               : List.of((prints.size() > 1 ? print.withOtherReasons() : print).key(), text);
-      return first.failingAs(print).standingFor(ALL_RUNS, title, millis, lines);
+      return first
+          .failingAs(Stream.ofNullable(print).toList())
+          .standingFor(ALL_RUNS, title, millis, lines);
     }
   }
 
@@ -92,7 +98,7 @@ public final class JUnitCases {
   }
 
   private static List<Object> kind(JUnitCase one) {
-    return Arrays.asList(one.name(), one.code(), one.ifExcused(), one.print());
+    return Arrays.asList(one.name(), one.code(), one.ifExcused(), one.prints());
   }
 
   /** No two have the same run and name. */

@@ -86,9 +86,11 @@ public final class JUnitXmlOutput implements ResultPrinter.Sink {
           cases.add(
               JUnitCase.of(result.run(), "logs", code, "warnings", report.warnings()).from(origin));
         }
-        Map<String, Fingerprint> prints = RunFingerprints.of(report);
+        Map<String, List<Fingerprint>> prints = RunFingerprints.allOf(report);
         for (Verdict verdict : report.verdicts()) {
-          cases.add(caseOf(result.run(), verdict, prints.get(verdict.name())).from(origin));
+          cases.add(
+              caseOf(result.run(), verdict, prints.getOrDefault(verdict.name(), List.of()))
+                  .from(origin));
         }
       }
     }
@@ -116,8 +118,8 @@ public final class JUnitXmlOutput implements ResultPrinter.Sink {
     shortfall = answer.shortfall();
   }
 
-  /** The fingerprint is null unless the verdict has failed. */
-  private JUnitCase caseOf(String run, Verdict verdict, Fingerprint print) {
+  /** It has no fingerprint unless the verdict has failed. */
+  private JUnitCase caseOf(String run, Verdict verdict, List<Fingerprint> prints) {
     List<String> text = new ArrayList<>(VerdictText.of(verdict, LogExcerpts.NONE));
     verdict.warnings().forEach(warning -> text.add("warning: " + warning));
     if (verdict.status() == Status.MEASURED) {
@@ -134,7 +136,7 @@ public final class JUnitXmlOutput implements ResultPrinter.Sink {
         ExitCode.of(verdict, doubtsCount),
         VerdictText.status(verdict) + ", expected " + verdict.expect().word(),
         text,
-        print,
+        prints,
         doubtsCount && ExitCode.isDoubted(verdict) ? ExitCode.INVALID : ExitCode.OK,
         null);
   }
@@ -182,7 +184,10 @@ public final class JUnitXmlOutput implements ResultPrinter.Sink {
   }
 
   private JUnitCase judged(JUnitCase one) {
-    return Optional.ofNullable(one.print()).flatMap(gate::excuse).map(one::excusedBy).orElse(one);
+    List<String> excuses = one.prints().stream().flatMap(it -> gate.excuse(it).stream()).toList();
+    return excuses.isEmpty() || excuses.size() < one.prints().size()
+        ? one
+        : one.excusedBy(excuses.getFirst());
   }
 
   private String reason() {

@@ -31,6 +31,7 @@ final class VerdictText {
     verdict.text("owner").ifPresent(owner -> lines.add("owner: " + owner));
     lines.addAll(outcome(verdict, excerpts));
     verdict.text(Cause.DETAIL).ifPresent(cause -> lines.add("cause: " + cause));
+    verdict.texts(Cause.FURTHER).forEach(cause -> lines.add("further cause: " + cause));
     verdict.text("restored").ifPresent(note -> lines.add("restored: " + note));
     Diagnosis.in(verdict)
         .ifPresent(

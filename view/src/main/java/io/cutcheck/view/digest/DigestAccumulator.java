@@ -10,6 +10,7 @@ import io.cutcheck.view.digest.BatchDigest.Kind;
 import io.cutcheck.view.issues.Fingerprint;
 import io.cutcheck.view.issues.NightFailures;
 import io.cutcheck.view.issues.NightFailures.Failure;
+import io.cutcheck.view.issues.Subjects;
 import io.cutcheck.view.text.Truncation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -124,6 +125,9 @@ public final class DigestAccumulator {
           groups.get(index).add(kind, key, run, verdict.leadUp());
           if (print != null) {
             ofRun.add(new Failure(print, verdict.subjects()));
+            verdict
+                .furtherKeys()
+                .forEach(it -> ofRun.add(new Failure(new Fingerprint(name, it), Subjects.NONE)));
           }
         }
         ungrouped += verdict.key() == null ? 1 : 0;

@@ -18,6 +18,7 @@ import java.util.Optional;
  *
  * @param key what a verdict that needs attention is grouped by; null if it is not yet read
  * @param leadUp the sorts of event on the way to its failure, each once
+ * @param furtherKeys its other causes in the same run
  */
 public record VerdictSummary(
     Status status,
@@ -25,13 +26,14 @@ public record VerdictSummary(
     boolean partlyConfirmed,
     String key,
     List<String> leadUp,
-    Subjects subjects) {
+    Subjects subjects,
+    List<String> furtherKeys) {
   static final int LONGEST_KEY = 200;
 
   /** Of a verdict whose reason is not known. */
   public VerdictSummary(
       Status status, boolean warned, boolean partlyConfirmed, String key, List<String> leadUp) {
-    this(status, warned, partlyConfirmed, key, leadUp, Subjects.NONE);
+    this(status, warned, partlyConfirmed, key, leadUp, Subjects.NONE, List.of());
   }
 
   public static VerdictSummary of(Verdict verdict) {
@@ -60,7 +62,14 @@ public record VerdictSummary(
             .map(event -> Truncation.truncate(event.description(), LONGEST_KEY).intern())
             .distinct()
             .toList(),
-        reason.map(Subjects::of).orElse(Subjects.NONE));
+        reason.map(Subjects::of).orElse(Subjects.NONE),
+        furtherKeysOf(verdict));
+  }
+
+  static List<String> furtherKeysOf(Verdict verdict) {
+    return verdict.texts(Cause.FURTHER).stream()
+        .map(it -> Truncation.truncate(it, LONGEST_KEY).intern())
+        .toList();
   }
 
   /** Null if the verdict needs no attention, or is still running. */

@@ -4,9 +4,11 @@ import io.cutcheck.view.issues.Subjects.Likeness;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which runs of one batch failed in which way. It takes a bit for each run and fingerprint, so that
@@ -36,6 +38,9 @@ public final class NightFailures {
     private final Map<String, int[]> alike = new HashMap<>();
 
     final boolean isCompared;
+
+    /** How many of these runs have failed its question in another way first. */
+    private int further;
 
     Occurrences(String example, String suite, boolean isCompared) {
       this.isCompared = isCompared;
@@ -68,6 +73,7 @@ public final class NightFailures {
 
   /** The same, with the version that found each failure, where that may be another. */
   public void add(String run, List<Failure> ofRun, Map<Fingerprint, String> versions) {
+    Set<String> questions = new HashSet<>();
     for (Failure failure : ofRun) {
       Fingerprint print = failure.fingerprint;
       if (print.key() == null) {
@@ -81,6 +87,8 @@ public final class NightFailures {
       boolean hasRoom = failures.size() < MOST_COMPARED;
       Occurrences found =
           failures.computeIfAbsent(print, _ -> new Occurrences(run, version, hasRoom));
+      boolean isFirst = questions.add(print.question());
+      found.further += isFirst || found.runs.get(runs) ? 0 : 1;
       found.runs.set(runs);
       for (Failure other : found.isCompared ? ofRun : List.<Failure>of()) {
         int[] counts =
@@ -133,6 +141,11 @@ public final class NightFailures {
 
   public int count(Fingerprint print) {
     return failures.containsKey(print) ? failures.get(print).runs.cardinality() : 0;
+  }
+
+  /** In how many runs it is a further cause. Without those, a question's counts add up. */
+  public int countAsFurther(Fingerprint print) {
+    return failures.get(print).further;
   }
 
   /** The runs that have any of these. */

@@ -101,7 +101,8 @@ final class PlayedCatalog {
     for (int at = 0; at < 2; at++) {
       if (letters.charAt(at) == 'h') {
         String id = new Fingerprint("xy".substring(at, at + 1), "set").id();
-        failures.add(new Failure(at, id, "failed", "set", null, List.of(at), List.of(at), null));
+        failures.add(
+            new Failure(at, id, "failed", "set", null, List.of(at), List.of(at), null, null));
       }
     }
     return failures;
@@ -137,7 +138,15 @@ final class PlayedCatalog {
           Fingerprint print = byQuestion.get(at).get(run);
           failures.add(
               new Failure(
-                  at, print.id(), "failed", print.key(), null, List.of(at), List.of(at), null));
+                  at,
+                  print.id(),
+                  "failed",
+                  print.key(),
+                  null,
+                  List.of(at),
+                  List.of(at),
+                  null,
+                  null));
         }
       }
       alike.merge(failures, 1, Integer::sum);
@@ -149,6 +158,16 @@ final class PlayedCatalog {
           add(batch, times, letters.toString(), failures);
         });
     return this;
+  }
+
+  /** Adds runs that each fail x with all of these causes. */
+  PlayedCatalog addWithCauses(String batch, int count, String first, String... further) {
+    String id = new Fingerprint("x", first).id();
+    return add(
+        batch,
+        count,
+        "hn",
+        List.of(new Failure(0, id, "failed", first, null, null, null, null, List.of(further))));
   }
 
   void write(Consumer<Transaction> change) {

@@ -208,7 +208,8 @@ public final class Client {
     List<Failure> failures =
         IntStream.range(0, statuses.length())
             .filter(at -> statuses.charAt(at) == 'h')
-            .mapToObj(at -> new Failure(at, "print" + at, "failed", "", null, null, null, null))
+            .mapToObj(
+                at -> new Failure(at, "print" + at, "failed", "", null, null, null, null, null))
             .toList();
     var findings = new Findings(results, failures, "e", Map.of(), certifies);
     return new Publish(

@@ -1,5 +1,6 @@
 package io.cutcheck.cluster.catalog.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ import java.util.List;
  * @param processes hashes of the processes that its reason names
  * @param variables likewise, of the variables that some event has changed
  * @param sorts likewise, of the processes' names without their numbers
+ * @param furtherKeys the verdict's other causes
  */
 public record Failure(
     int question,
@@ -24,7 +26,8 @@ public record Failure(
     List<String> leadUp,
     List<Integer> processes,
     List<Integer> variables,
-    List<Integer> sorts) {
+    List<Integer> sorts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> furtherKeys) {
   /** Stands for the question where the run itself has a warning. */
   public static final int WHOLE_RUN = -1;
 
@@ -33,5 +36,6 @@ public record Failure(
     processes = processes == null ? List.of() : List.copyOf(processes);
     variables = variables == null ? List.of() : List.copyOf(variables);
     sorts = sorts == null ? List.of() : List.copyOf(sorts);
+    furtherKeys = furtherKeys == null ? List.of() : List.copyOf(furtherKeys);
   }
 }

@@ -84,7 +84,8 @@ public record BatchFailures(
               isNews.test(print),
               runs.example(print),
               runs.exampleVersion(print),
-              samples.get(print));
+              samples.get(print),
+              runs.countAsFurther(print));
       failures.add(isWithheld.test(print) ? failure.asWithheld() : failure);
     }
     return new Night(

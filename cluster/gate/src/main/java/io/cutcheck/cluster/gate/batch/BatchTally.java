@@ -151,7 +151,8 @@ public final class BatchTally {
           partial,
           row.key().intern(),
           row.leadUp().stream().map(String::intern).toList(),
-          subjects);
+          subjects,
+          row.furtherKeys());
     }
     if (kind == Kind.FAILED) {
       ungrouped.set(at);

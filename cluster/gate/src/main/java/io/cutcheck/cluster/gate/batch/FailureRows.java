@@ -50,7 +50,8 @@ public final class FailureRows {
         summary.leadUp().stream().limit(MOST_LEAD_UP).toList(),
         subjects.processes().stream().boxed().toList(),
         subjects.variables().stream().boxed().toList(),
-        subjects.sorts().stream().boxed().toList());
+        subjects.sorts().stream().boxed().toList(),
+        summary.furtherKeys());
   }
 
   public static String word(Kind kind) {

@@ -92,7 +92,7 @@ public record ReadMembers(
         bytes += 8 + tag.length();
       }
       for (Failure failure : failures) {
-        bytes += 250 + 60 * failure.leadUp().size();
+        bytes += 250 + 60 * failure.leadUp().size() + 200 * failure.furtherKeys().size();
       }
       return bytes;
     }

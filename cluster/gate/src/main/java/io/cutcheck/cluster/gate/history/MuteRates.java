@@ -90,20 +90,31 @@ public final class MuteRates {
   }
 
   private static Night withKeys(Night night, Map<String, String> keys, Predicate<Bug> counts) {
-    var rates = new NightRates(night);
+    var asFirst = new LinkedHashMap<Bug, Integer>();
+    night.seen().forEach(it -> asFirst.merge(it.bug(), it.runs() - it.further(), Math::max));
     var sums = new LinkedHashMap<Bug, Integer>();
-    for (Bug bug : rates.bugs()) {
-      if (keys.get(bug.question()) instanceof String key && counts.test(bug)) {
-        sums.merge(
-            new Bug(bug.question(), bug.wording(), key), rates.rate(bug).failed(), Integer::sum);
-      }
-    }
+    asFirst.forEach(
+        (bug, runs) -> {
+          if (runs > 0 && keys.get(bug.question()) instanceof String key && counts.test(bug)) {
+            sums.merge(new Bug(bug.question(), bug.wording(), key), runs, Integer::sum);
+          }
+        });
     var failures = new ArrayList<Night.Reported>();
     sums.forEach(
         (it, runs) ->
             failures.add(
                 new Night.Reported(
-                    it.question(), it.wording(), it.key(), "", "", runs, false, null, null, null)));
+                    it.question(),
+                    it.wording(),
+                    it.key(),
+                    "",
+                    "",
+                    runs,
+                    false,
+                    null,
+                    null,
+                    null,
+                    0)));
     return new Night(
         night.batchId(),
         night.batch(),

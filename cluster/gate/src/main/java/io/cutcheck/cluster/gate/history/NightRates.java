@@ -111,7 +111,7 @@ public final class NightRates {
     return rate(List.of(bug));
   }
 
-  /** Of bugs of one question. A run fails that in one way, so their counts add up. */
+  /** Of bugs of one question. A run with several of them counts for each, which allows more. */
   public Rate rate(Collection<Bug> bugs) {
     int failed = 0;
     for (Bug bug : bugs) {

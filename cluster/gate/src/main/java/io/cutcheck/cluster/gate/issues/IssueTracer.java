@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds an {@link IssueOrigin} among the batches that the caller may read. */
 public record IssueTracer(Catalog catalog, SuiteSource suites, BatchReader reader) {
@@ -143,7 +144,8 @@ public record IssueTracer(Catalog catalog, SuiteSource suites, BatchReader reade
             if (found.size() < limit
                 && run.failures().stream()
                     .filter(row -> row.kind().equals(FailureRows.word(Kind.FAILED)))
-                    .anyMatch(row -> prints.contains(countedAs(row, suite, batch)))) {
+                    .flatMap(row -> countedAs(row, suite, batch))
+                    .anyMatch(prints::contains)) {
               Map<String, String> tags = run.tagsByKey();
               String command = suite.reproduce().flatMap(it -> it.commandFor(tags)).orElse(null);
               found.putIfAbsent(
@@ -154,8 +156,9 @@ public record IssueTracer(Catalog catalog, SuiteSource suites, BatchReader reade
     return List.copyOf(found.values());
   }
 
-  private static Fingerprint countedAs(Failure row, Suite suite, Candidate batch) {
-    var print = new Fingerprint(suite.questions().get(row.question()).name(), row.key());
-    return batch.has(print) ? print : print.withOtherReasons();
+  private static Stream<Fingerprint> countedAs(Failure row, Suite suite, Candidate batch) {
+    return Stream.concat(Stream.of(row.key()), row.furtherKeys().stream())
+        .map(key -> new Fingerprint(suite.questions().get(row.question()).name(), key))
+        .map(print -> batch.has(print) ? print : print.withOtherReasons());
   }
 }
