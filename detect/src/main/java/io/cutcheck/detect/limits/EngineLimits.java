@@ -150,11 +150,14 @@ public final class EngineLimits {
   /**
    * A count is swept if so many passes list its cases, and so many ints for each event hold them.
    */
-  public static final int CASE_PASSES = 100;
+  public static final int CASE_PASSES = 400;
 
   public static final int CASE_FIELDS_PER_EVENT = 8;
 
-  /** Nor may more cases than this be live at one tick. */
+  /** The ints that hold the cases of one member while they are listed, in place of a window. */
+  public static final long STACKED_CASE_FIELDS = 6 * WINDOW_INPUTS;
+
+  /** A count is not swept if more cases than this are live at one tick. */
   public static final int LIVE_CASES = 8_192;
 
   public static final int CACHED_AGGREGATES = 1 << 20;

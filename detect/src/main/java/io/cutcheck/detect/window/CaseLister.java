@@ -104,12 +104,20 @@ final class CaseLister {
       cases.push(send, receive, from, to);
       return;
     }
+    int left = cases.size();
     if (send != NO_EVENT) {
       cases.push(NO_EVENT, send, from, to);
     }
-    if (receive != NO_EVENT) {
-      cases.push(receive, NO_EVENT, from, to);
+    if (receive == NO_EVENT) {
+      return;
     }
+    // The receive is lacked too. Saying so leaves "no mail" one case for each state of the
+    // receiver.
+    if (cases.size() > left) {
+      cases.push(NO_EVENT, receive, from, to);
+      cases.join(left, left + 1);
+    }
+    cases.push(receive, NO_EVENT, from, to);
   }
 
   private void listSteps(CutFunction function, int sign, long level, int from, int to) {

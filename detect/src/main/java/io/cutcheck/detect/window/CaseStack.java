@@ -159,7 +159,7 @@ final class CaseStack {
     cases[place + START] = start;
     cases[place + END] = used;
     meter.charge(STEPS_PER_CASE + used - start);
-    if (used + place > EngineLimits.WINDOW_INPUTS || meter.used() > mostSteps) {
+    if (used + place > EngineLimits.STACKED_CASE_FIELDS || meter.used() > mostSteps) {
       throw new CaseLister.TooMany();
     }
   }
@@ -187,9 +187,21 @@ final class CaseStack {
         }
       }
     }
+    drop(left, end);
+  }
+
+  /** The later cases and their literals move down. */
+  private void drop(int first, int end) {
+    int gap = end(end - 1) - start(first);
+    System.arraycopy(literals, end(end - 1), literals, start(first), used - end(end - 1));
+    used -= gap;
     System.arraycopy(
-        cases, CASE_FIELDS * end, cases, CASE_FIELDS * left, CASE_FIELDS * (size - end));
-    size -= end - left;
+        cases, CASE_FIELDS * end, cases, CASE_FIELDS * first, CASE_FIELDS * (size - end));
+    size -= end - first;
+    for (int at = first; at < size; at++) {
+      cases[CASE_FIELDS * at + START] -= gap;
+      cases[CASE_FIELDS * at + END] -= gap;
+    }
   }
 
   /** Prepares {@link #inOrder} for these places. */

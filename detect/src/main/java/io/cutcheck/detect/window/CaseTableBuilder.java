@@ -18,7 +18,7 @@ final class CaseTableBuilder {
   private static final int STEPS_PER_CASE = 16;
   private static final int STEPS_PER_TICK = 4;
   private static final int FEW_UNITS = 8;
-  private static final int SHARE_AT_FIRST = 8;
+  private static final int SHARE_AT_FIRST = 32;
   private static final int LEAST_EVENTS = 1_000;
 
   private final TickRange ticks;
