@@ -29,6 +29,7 @@ final class MovingCover {
   // By slot.
   private final int[] cliqueOf;
   private final int[] priceOf;
+  private final boolean[] isNew;
 
   private final IntArrayList waiting = new IntArrayList();
   private long limit;
@@ -37,6 +38,7 @@ final class MovingCover {
     this.live = live;
     this.meter = meter;
     cliqueOf = new int[live.slots()];
+    isNew = new boolean[live.slots()];
     priceOf = new int[live.slots()];
   }
 
@@ -69,11 +71,12 @@ final class MovingCover {
 
   void add(int slot) {
     priceOf[slot] = 1;
-    int clique = cheapest(slot, 1, 0);
+    int clique = cheapest(slot, 0, 1, 0);
     if (clique >= 0 || cliques < limit) {
       join(clique >= 0 ? clique : open(), slot);
     } else {
       await(slot);
+      isNew[slot] = true;
     }
   }
 
@@ -109,12 +112,13 @@ final class MovingCover {
 
   private void await(int slot) {
     cliqueOf[slot] = WAITING;
+    isNew[slot] = false;
     waiting.add(slot);
   }
 
   private void place(int slot) {
     int clique =
-        cheapest(slot, cliques < limit ? 1 : Long.MAX_VALUE, random.nextInt(Math.max(1, cliques)));
+        cheapest(slot, isNew[slot] && cliques == limit ? 1 : 0, cliques < limit ? 1 : Long.MAX_VALUE, random.nextInt(Math.max(1, cliques)));
     if (clique < 0) {
       join(open(), slot);
       return;
@@ -134,11 +138,11 @@ final class MovingCover {
   }
 
   /** The first from a start at which the evictions cost least, and less than a price; or -1. */
-  private int cheapest(int slot, long tooDear, int start) {
+  private int cheapest(int slot, long cheap, long tooDear, int start) {
     long least = tooDear;
     int cheapest = -1;
     int visits = 0;
-    for (int tried = 0, clique = start; tried < cliques && least > 0; tried++) {
+    for (int tried = 0, clique = start; tried < cliques && least > cheap; tried++) {
       int[] own = members[clique];
       long cost = 0;
       for (int at = sizes[clique] - 1; at >= 0 && cost < least; at--, visits++) {
