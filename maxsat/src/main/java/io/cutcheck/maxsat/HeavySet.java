@@ -53,7 +53,11 @@ public final class HeavySet {
    * @param work is told of the steps that were taken
    */
   public static int[] largest(
-      Exclusions exclusions, IntUnaryOperator price, long bound, long idleMoves, LongConsumer work) {
+      Exclusions exclusions,
+      IntUnaryOperator price,
+      long bound,
+      long idleMoves,
+      LongConsumer work) {
     long[] weights = new long[exclusions.excluded().length];
     Arrays.fill(weights, 1);
     var graph = new ExclusionGraph(exclusions, weights);

@@ -118,7 +118,11 @@ final class MovingCover {
 
   private void place(int slot) {
     int clique =
-        cheapest(slot, isNew[slot] && cliques == limit ? 1 : 0, cliques < limit ? 1 : Long.MAX_VALUE, random.nextInt(Math.max(1, cliques)));
+        cheapest(
+            slot,
+            isNew[slot] && cliques == limit ? 1 : 0,
+            cliques < limit ? 1 : Long.MAX_VALUE,
+            random.nextInt(Math.max(1, cliques)));
     if (clique < 0) {
       join(open(), slot);
       return;
