@@ -2,7 +2,7 @@
 
 **Problem.** Without its hard peaks a suite still takes 15 to 40 s, cold, and a warm night of payments needs 0.9 s less a run. I profiled nine suites by question, by method and by allocation, and timed every rule that gave no answer.
 
-**Result.** These changes save about 2 s on Sluice, 7 on the exchange and 6 on the edge cache, by adding up the questions below. **Payments gains nothing.**
+**Result.** These changes save about 1.5 s on Sluice, 5 on the exchange and 6 on the edge cache. Those are estimates, from adding up the questions below. **Payments gains nothing.**
 The same run took up to 1.7 times as long from one minute to the next, so trust the steps, and only large differences in seconds.
 
 ## Each change by itself
@@ -66,7 +66,7 @@ Its joins read each row about once. About a fifth is building orders, clocks and
 
 | still dear, cold | s | would need |
 | --- | --- | --- |
-| an aggregate over a key's holders that bounds do not settle: Sluice has five, the block store five | 0.3 to 7 each | fewer cases. Each costs 20 to 30 ns a step, in misses of the cache and in copying columns |
+| an aggregate over a key's holders that bounds do not settle, of which Sluice and the block store have several | 0.3 to 7 each | fewer cases. Each costs 20 to 30 ns a step, in misses of the cache and in copying columns |
 | the spread of a value over all processes | 2 | a bound on the least value by tick, on both sides |
 | a count in a window of time | 0.8 to 2 | prefix sums in a band, on both sides |
 | a percentile over pairs | 1 | a join that lists each row once, in the checker |
