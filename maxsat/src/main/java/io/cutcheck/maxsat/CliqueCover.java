@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,7 +70,7 @@ final class CliqueCover {
     priceOf = new int[size];
     Arrays.fill(priceOf, 1);
     visits = earlierVisits;
-    List<long[]> fitting = new ArrayList<>();
+    ObjectArrayList<long[]> fitting = ObjectArrayList.wrap(new long[size][], 0);
     for (int place : order) {
       fitFirst(place, fitting);
     }
@@ -110,10 +111,11 @@ final class CliqueCover {
   }
 
   /** By clique, {@code fitting} has the members that exclude all of its own. */
-  private void fitFirst(int place, List<long[]> fitting) {
+  private void fitFirst(int place, ObjectArrayList<long[]> fitting) {
     long[] excluded = graph.excluded[place];
     int clique = 0;
     for (int count = fitting.size(); clique < count && uncovered[place] > 0; clique++) {
+      clique = firstWith(place, fitting.elements(), clique, count - 1);
       long[] fits = fitting.get(clique);
       if (has(fits, place)) {
         if (split(clique, uncovered[place])) {
@@ -132,6 +134,17 @@ final class CliqueCover {
       fitting.add(excluded.clone());
     }
     visits += 32 + 2L * clique + excluded.length;
+  }
+
+  /** The first of these sets that has the place, or else the last. */
+  private static int firstWith(int place, long[][] sets, int from, int last) {
+    int word = place >>> 6;
+    long bit = 1L << place;
+    int at = from;
+    while (at < last && (sets[at][word] & bit) == 0) {
+      at++;
+    }
+    return at;
   }
 
   private int newClique(long itsWeight) {

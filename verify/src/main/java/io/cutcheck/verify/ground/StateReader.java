@@ -25,6 +25,7 @@ import io.cutcheck.verify.term.StepFunctions;
 import io.cutcheck.verify.term.TermBuilder;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -37,7 +38,6 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** The terms for what a query can read of a state: variables, maps, its place and its order. */
 final class StateReader {
@@ -114,7 +114,13 @@ final class StateReader {
     if (read.key() instanceof JoinFormula.Apply(KeyLookup lookup, JoinFormula text, _, _)) {
       Template key = grounding.compile(text, scope);
       LongFunction<GroundTerm> entryOfText = it -> entry.apply(lookup.applyAsLong(it));
-      return () -> byValue(key.term(), lookup, entryOfText);
+      var held = new HeldValues(read.table(), lookup, grounding.meter);
+      return () -> {
+        GroundTerm selector = key.term();
+        return selector instanceof Local it
+            ? byValue(it, held.atProcess(it, processOf(path.getAsLong())), entryOfText)
+            : byValue(selector, lookup, entryOfText);
+      };
     }
     Template number = grounding.compile(read.key(), scope);
     return () -> entry.apply(number.term().min());
@@ -237,22 +243,37 @@ final class StateReader {
     if (selector instanceof Constant it) {
       return termFor.apply(it.value());
     }
-    LongStream values =
+    long[] values =
         selector instanceof Local it
-            ? Arrays.stream(it.values(), it.first(), it.last() + 1)
-            : test instanceof KeyLookup keys
-                ? keys.support()
-                : ((ValueTest) test).only().longStream();
-    Long2ObjectMap<GroundTerm> results = new Long2ObjectOpenHashMap<>();
-    values.forEach(value -> results.computeIfAbsent(value, termFor::apply));
+            ? HeldValues.of(it)
+            : HeldValues.ascending(
+                test instanceof KeyLookup keys
+                    ? keys.support().toArray()
+                    : ((ValueTest) test).only().toLongArray());
+    return byValue(selector, values, termFor);
+  }
+
+  /** The values ascend, and any other that the selector has must give 0. */
+  private GroundTerm byValue(GroundTerm selector, long[] values, LongFunction<GroundTerm> termFor) {
+    grounding.meter.charge(values.length);
+    Long2ObjectMap<GroundTerm> results = new Long2ObjectLinkedOpenHashMap<>();
+    results.defaultReturnValue(Constant.ZERO);
+    for (long value : values) {
+      GroundTerm result = termFor.apply(value);
+      if (!(result instanceof Constant it && it.value() == 0)) {
+        results.put(value, result);
+      }
+    }
     terms.made(results.size());
-    if (selector instanceof Local it
+    if (results.isEmpty()) {
+      return Constant.ZERO;
+    } else if (selector instanceof Local it
         && results.values().stream().allMatch(result -> StepFunctions.canCombine(it, result))) {
       terms.made(it.pieces());
       return pieces.select(it, results::get);
     }
     List<GroundTerm> cases = new ArrayList<>(List.of(Constant.ZERO));
-    for (long value : LongStream.of(results.keySet().toLongArray()).sorted().toArray()) {
+    for (long value : results.keySet().toLongArray()) {
       GroundTerm matches = terms.equal(selector, new Constant(value));
       cases.add(terms.choice(matches, results.get(value), Constant.ZERO));
     }

@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Finds which cases are over before others begin, by one pass over the events of a window that the
@@ -62,19 +61,19 @@ final class CaseOrder {
    *
    * @param cases each event at which one begins or ends is open in the window
    */
-  long[][] endedBefore(List<StateRanges> cases, CutInterval cuts) {
-    start(cuts, Math.ceilDiv(cases.size(), Long.SIZE));
-    for (int number = 0; number < cases.size(); number++) {
-      for (StateRanges it = cases.get(number); !it.isAny(); it = it.rest()) {
+  long[][] endedBefore(StateRanges[] cases, CutInterval cuts) {
+    start(cuts, Math.ceilDiv(cases.length, Long.SIZE));
+    for (int number = 0; number < cases.length; number++) {
+      for (StateRanges it = cases[number]; !it.isAny(); it = it.rest()) {
         if (it.to() != StateRanges.END) {
           link(firstEnded, offsets[it.process()] + it.to() + 1, number);
         }
       }
     }
-    long[][] ended = new long[cases.size()][];
-    for (int number = 0; number < cases.size(); number++) {
+    long[][] ended = new long[cases.length][];
+    for (int number = 0; number < cases.length; number++) {
       long[] own = new long[words];
-      for (StateRanges it = cases.get(number); !it.isAny(); it = it.rest()) {
+      for (StateRanges it = cases[number]; !it.isAny(); it = it.rest()) {
         if (it.from() != StateRanges.START) {
           reach(it.process(), it.from());
           int row = rowOf[offsets[it.process()] + it.from()];

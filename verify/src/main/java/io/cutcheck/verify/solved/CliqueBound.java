@@ -6,21 +6,23 @@ import io.cutcheck.query.meter.Meter;
 import io.cutcheck.verify.order.CutInterval;
 import io.cutcheck.verify.order.HappenedBefore;
 import io.cutcheck.verify.solved.Rises.Rise;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
  * Refutes a condition in a window with no clauses, where that is easy. Of each {@link Rise} of a
  * compared sum, the first case that has the cut counts. So two cases never both count if they are
- * of one rise, or if one is over before the other begins. Cliques of such cases bound the sum.
+ * of one rise, if one is over before the other begins, or if they ask one process for different
+ * states. Cliques of such cases bound the sum.
  */
 final class CliqueBound {
   private static final int MOST_CASES = 8192;
+  private static final int FEW_CASES = 8;
+  private static final double WORTHWHILE_SHARE = 0.9;
 
   private final CaseOrder order;
   private final Meter meter;
+  private final Backoff byRare = new Backoff();
 
   CliqueBound(HappenedBefore order, Meter meter) {
     this.order = new CaseOrder(order, meter);
@@ -54,33 +56,65 @@ final class CliqueBound {
     return false;
   }
 
+  /**
+   * A rise with many cases nearly always needs a clique of its own. That is tried first, if it
+   * saves much.
+   */
   private boolean weighLess(List<Rise> rises, long wanted, CutInterval window) {
-    List<StateRanges> cases = new ArrayList<>();
-    var weights = new LongArrayList();
+    List<Rise> rare = new ArrayList<>(rises.size());
+    long left = wanted;
+    for (Rise rise : rises) {
+      if (rise.cases().length > FEW_CASES) {
+        left = Math.subtractExact(left, rise.weight());
+      } else {
+        rare.add(rise);
+      }
+    }
+    boolean savesMuch =
+        left > 0 && left < wanted && caseCount(rare) < caseCount(rises) * WORTHWHILE_SHARE;
+    return savesMuch && byRare.isDue() && byRare.record(areCovered(rare, left, window))
+        || areCovered(rises, wanted, window);
+  }
+
+  private static int caseCount(List<Rise> rises) {
+    int count = 0;
+    for (Rise rise : rises) {
+      count = Math.addExact(count, rise.cases().length);
+    }
+    return count;
+  }
+
+  private boolean areCovered(List<Rise> rises, long wanted, CutInterval window) {
     long total = 0;
     for (Rise rise : rises) {
-      total = Math.addExact(total, rise.cases().isEmpty() ? 0 : rise.weight());
-      cases.addAll(rise.cases());
-      while (weights.size() < cases.size()) {
-        weights.add(rise.weight());
-      }
+      total = Math.addExact(total, rise.cases().length == 0 ? 0 : rise.weight());
     }
-    if (total < wanted || cases.size() > MOST_CASES) {
+    int count = caseCount(rises);
+    if (total < wanted || count > MOST_CASES) {
       return total < wanted;
     }
-    long[][] excluded = order.endedBefore(cases, window);
-    long[] impossible = Bits.forSize(cases.size());
+    var cases = new StateRanges[count];
+    long[] weights = new long[count];
+    int[] firstOfRise = new int[count];
     int first = 0;
     for (Rise rise : rises) {
-      for (int place = first; place < first + rise.cases().size(); place++) {
-        Bits.put(impossible, place, Bits.has(excluded[place], place));
-        Bits.addRange(excluded[place], first, place);
+      for (int at = 0; at < rise.cases().length; at++) {
+        cases[first + at] = rise.cases()[at];
+        weights[first + at] = rise.weight();
+        firstOfRise[first + at] = first;
       }
-      first += rise.cases().size();
+      first += rise.cases().length;
     }
-    int[] literals = new int[cases.size()];
-    Arrays.setAll(literals, at -> 2 * at);
-    var objective = new Instance.Weighted(literals, weights.toLongArray());
+    long[][] excluded = order.endedBefore(cases, window);
+    DisjointStretches.exclude(cases, window.lower().length, excluded, meter);
+    long[] impossible = Bits.forSize(count);
+    int[] literals = new int[count];
+    for (int place = 0; place < count; place++) {
+      Bits.put(impossible, place, Bits.has(excluded[place], place));
+      Bits.addRange(excluded[place], firstOfRise[place], place);
+      literals[place] = 2 * place;
+    }
+    var objective = new Instance.Weighted(literals, weights);
     var instance = new Instance(literals.length, List.of(), List.of(), objective);
     var replay = new BoundReplay(instance, new Exclusions(excluded, impossible), meter);
     WindowCheck.solve(instance, replay, wanted, WindowCheck.FIRST_EFFORT, meter);

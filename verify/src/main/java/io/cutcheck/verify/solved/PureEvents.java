@@ -9,6 +9,7 @@ import io.cutcheck.verify.term.GroundTerm.Choice;
 import io.cutcheck.verify.term.GroundTerm.Constant;
 import io.cutcheck.verify.term.GroundTerm.Extreme;
 import io.cutcheck.verify.term.GroundTerm.Local;
+import io.cutcheck.verify.term.GroundTerm.Part;
 import io.cutcheck.verify.term.GroundTerm.Sum;
 import io.cutcheck.verify.term.GroundTerm.Threshold;
 import io.cutcheck.verify.term.GroundTerm.Traffic;
@@ -26,6 +27,7 @@ final class PureEvents {
   private final CutInterval cuts;
   private final Run run;
   private final Meter meter;
+  private final SharedParts shared = new SharedParts();
   private final Set<GroundTerm> wantedHigh = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<GroundTerm> wantedLow = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -44,7 +46,7 @@ final class PureEvents {
   /** Some of the cuts, of which one is true if any is. The condition is restricted to them all. */
   static CutInterval narrow(GroundTerm condition, CutInterval cuts, Meter meter) {
     var found = new PureEvents(cuts, meter);
-    found.want(condition, true);
+    found.want(condition, true, 0);
     int[] helpful = found.eventsBetween(found.lastHelp, cuts.upper());
     int[] upper = cuts.with(meter, helpful).orElseThrow().lower();
     var early = new CutInterval(cuts.order(), cuts.lower(), upper);
@@ -61,52 +63,63 @@ final class PureEvents {
         .toArray();
   }
 
-  private void want(GroundTerm term, boolean high) {
+  private void want(GroundTerm term, boolean high, int above) {
     meter.charge(4);
-    if (term instanceof Constant || !(high ? wantedHigh : wantedLow).add(term)) {
+    if (term instanceof Constant
+        || shared.isWorthRemembering(term, above) && !(high ? wantedHigh : wantedLow).add(term)) {
       return;
     }
+    int depth = above + 1;
     switch (term) {
       case Constant _ -> {}
       case Local it -> wantLocal(it, high);
       case Traffic it -> wantTraffic(it, high);
-      case Sum it -> it.parts().forEach(part -> want(part.term(), high == part.factor() > 0));
-      case Extreme it -> it.operands().forEach(operand -> want(operand, high));
-      case Threshold it -> want(it.term(), high == it.reached());
-      case Choice it -> {
-        want(it.then(), high);
-        want(it.otherwise(), high);
-        wantFactor(it.condition(), it.then(), it.otherwise(), high);
+      case Sum it -> {
+        for (Part part : it.parts()) {
+          want(part.term(), high == part.factor() > 0, depth);
+        }
       }
-      case Binary it -> wantBinary(it, high);
+      case Extreme it -> {
+        for (GroundTerm operand : it.operands()) {
+          want(operand, high, depth);
+        }
+      }
+      case Threshold it -> want(it.term(), high == it.reached(), depth);
+      case Choice it -> {
+        want(it.then(), high, depth);
+        want(it.otherwise(), high, depth);
+        wantFactor(it.condition(), it.then(), it.otherwise(), high, depth);
+      }
+      case Binary it -> wantBinary(it, high, depth);
     }
   }
 
   /** The factor is multiplied by the difference of two terms. */
-  private void wantFactor(GroundTerm factor, GroundTerm one, GroundTerm other, boolean high) {
+  private void wantFactor(
+      GroundTerm factor, GroundTerm one, GroundTerm other, boolean high, int depth) {
     if (one.max() > other.min()) {
-      want(factor, high);
+      want(factor, high, depth);
     }
     if (one.min() < other.max()) {
-      want(factor, !high);
+      want(factor, !high, depth);
     }
   }
 
-  private void wantBinary(Binary term, boolean high) {
+  private void wantBinary(Binary term, boolean high, int depth) {
     switch (term.operation()) {
       case AT_LEAST -> {
-        want(term.left(), high);
-        want(term.right(), !high);
+        want(term.left(), high, depth);
+        want(term.right(), !high, depth);
       }
       case MULTIPLY -> {
-        wantFactor(term.left(), term.right(), Constant.ZERO, high);
-        wantFactor(term.right(), term.left(), Constant.ZERO, high);
+        wantFactor(term.left(), term.right(), Constant.ZERO, high, depth);
+        wantFactor(term.right(), term.left(), Constant.ZERO, high, depth);
       }
-      case DIVIDE -> wantFactor(term.left(), term.right(), Constant.ZERO, high);
+      case DIVIDE -> wantFactor(term.left(), term.right(), Constant.ZERO, high, depth);
       default -> {
         for (GroundTerm operand : term.operands()) {
-          want(operand, true);
-          want(operand, false);
+          want(operand, true, depth);
+          want(operand, false, depth);
         }
       }
     }

@@ -2,6 +2,8 @@ package io.cutcheck.verify.solved;
 
 import static io.cutcheck.verify.solved.StateRanges.ANY;
 import static io.cutcheck.verify.solved.StateRanges.END;
+import static io.cutcheck.verify.solved.StateRanges.EVERYWHERE;
+import static io.cutcheck.verify.solved.StateRanges.NOWHERE;
 import static io.cutcheck.verify.solved.StateRanges.START;
 import static java.lang.Math.addExact;
 import static java.lang.Math.multiplyExact;
@@ -15,6 +17,7 @@ import io.cutcheck.verify.solved.SlidingTerm.Compared;
 import io.cutcheck.verify.solved.SlidingTerm.Either;
 import io.cutcheck.verify.solved.SlidingTerm.Pick;
 import io.cutcheck.verify.solved.SlidingTerm.Total;
+import io.cutcheck.verify.solved.StateRanges.Union;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,7 +31,7 @@ import java.util.List;
  */
 final class Rises {
   /** It counts once, however many of its cases have the cut. */
-  record Rise(long weight, List<StateRanges> cases) {}
+  record Rise(long weight, StateRanges[] cases) {}
 
   /** There is too much to list. */
   static final class TooMany extends RuntimeException {
@@ -38,9 +41,6 @@ final class Rises {
       super(null, null, false, false);
     }
   }
-
-  private static final List<StateRanges> EVERYWHERE = List.of(ANY);
-  private static final List<StateRanges> NOWHERE = List.of();
 
   private static final int STEPS_PER_VISIT = 4;
   private static final int MOST_VISITS = 200_000;
@@ -76,9 +76,9 @@ final class Rises {
 
   /** Adds the rises of a term that counts so many times, and only under a guard. */
   private void add(
-      SlidingTerm term, boolean high, long times, List<StateRanges> guard, List<Rise> into) {
+      SlidingTerm term, boolean high, long times, StateRanges[] guard, List<Rise> into) {
     visit(1);
-    if (!term.isOpen() || guard.isEmpty()) {
+    if (!term.isOpen() || guard.length == 0) {
       return;
     }
     if (term instanceof Total it) {
@@ -123,11 +123,11 @@ final class Rises {
       boolean isMet,
       boolean high,
       long times,
-      List<StateRanges> guard,
+      StateRanges[] guard,
       List<Rise> into) {
     SlidingTerm value = either.operands[isMet ? 1 : 2];
     if (value.best(high) > either.worst(high)) {
-      List<StateRanges> taken = and(guard, whereIs(either.operands[0], isMet));
+      StateRanges[] taken = and(guard, whereIs(either.operands[0], isMet));
       long lead = subtractExact(value.worst(high), either.worst(high));
       if (lead > 0) {
         into.add(new Rise(multiplyExact(times, lead), taken));
@@ -137,13 +137,15 @@ final class Rises {
   }
 
   private void addMessages(
-      Flights flights, boolean high, long times, List<StateRanges> guard, List<Rise> into) {
+      Flights flights, boolean high, long times, StateRanges[] guard, List<Rise> into) {
     visit(flights.messages.length >>> 8);
     for (int slot = flights.nextOpen(0); slot >= 0; slot = flights.nextOpen(slot + 1)) {
       visit(1);
       long weight = flights.weights[slot];
-      List<StateRanges> cases =
-          high == weight > 0 ? List.of(inFlight(flights, slot)) : notInFlight(flights, slot);
+      StateRanges[] cases =
+          high == weight > 0
+              ? new StateRanges[] {inFlight(flights, slot)}
+              : notInFlight(flights, slot);
       into.add(new Rise(multiplyExact(times, Math.absExact(weight)), and(guard, cases)));
     }
   }
@@ -154,15 +156,15 @@ final class Rises {
     return flights.mayBeReceived(slot) ? before(run.receive(message), sent) : sent;
   }
 
-  private List<StateRanges> notInFlight(Flights flights, int slot) {
-    List<StateRanges> cases = new ArrayList<>(2);
+  private StateRanges[] notInFlight(Flights flights, int slot) {
+    var cases = new Union();
     if (!flights.isSurelySent(slot)) {
       cases.add(before(run.send(flights.messages[slot]), ANY));
     }
     if (flights.mayBeReceived(slot)) {
       cases.add(after(run.receive(flights.messages[slot]), ANY));
     }
-    return cases;
+    return cases.toArray();
   }
 
   private StateRanges after(int event, StateRanges rest) {
@@ -175,80 +177,93 @@ final class Rises {
     return new StateRanges(process, START, event - run.first(process), rest);
   }
 
-  private List<StateRanges> whereIs(SlidingTerm condition, boolean isMet) {
+  private StateRanges[] whereIs(SlidingTerm condition, boolean isMet) {
     return atLeast(condition, isMet, isMet ? 1 : 0);
   }
 
   /** Cases that have each cut at which the term reaches the level. */
-  private List<StateRanges> atLeast(SlidingTerm term, boolean high, long level) {
+  private StateRanges[] atLeast(SlidingTerm term, boolean high, long level) {
     visit(1);
     if (term.worst(high) >= level || term.best(high) < level) {
       return term.worst(high) >= level ? EVERYWHERE : NOWHERE;
     } else if (term instanceof Pieces it) {
       return stretches(it, high, level);
     } else if (term instanceof Pick it) {
-      return ofPick(it, high, level);
+      visit(it.operands.length >>> 8);
+      return it.greatest == high ? anyReaches(it, high, level) : allReach(it, high, level);
     } else if (term instanceof Compared it) {
       boolean reaches = high == it.reached;
       return atLeast(it.operands[0], reaches, reaches ? it.bound : subtractExact(1, it.bound));
     } else if (term instanceof Either it) {
-      List<StateRanges> cases = new ArrayList<>();
-      cases.addAll(and(whereIs(it.operands[0], true), atLeast(it.operands[1], high, level)));
-      cases.addAll(and(whereIs(it.operands[0], false), atLeast(it.operands[2], high, level)));
-      return cases;
+      return new Union()
+          .add(and(whereIs(it.operands[0], true), atLeast(it.operands[1], high, level)))
+          .add(and(whereIs(it.operands[0], false), atLeast(it.operands[2], high, level)))
+          .toArray();
     }
     long needed = subtractExact(level, term.worst(high));
     if (term instanceof Total it && hasFewOpenParts(it)) {
       return partsRise(it, it.nextOpen(0), high, needed);
+    } else if (term instanceof Flights it && high && needed == 1 && it.arePositive) {
+      return anyInFlight(it);
     }
     return term instanceof SlidingTerm.Computed ? EVERYWHERE : enoughRises(term, high, needed);
   }
 
-  private List<StateRanges> stretches(Pieces pieces, boolean high, long level) {
+  private StateRanges[] stretches(Pieces pieces, boolean high, long level) {
     visit((pieces.last - pieces.first) / 2);
-    List<StateRanges> cases = new ArrayList<>(1 + (pieces.last - pieces.first) / 2);
+    var cases = new StateRanges[1 + (pieces.last - pieces.first) / 2];
+    int count = 0;
     int from = START;
     for (int piece = pieces.first; piece <= pieces.last; piece++) {
       int to = piece == pieces.last ? END : pieces.states[piece + 1] - 1;
       if (!reaches(pieces, piece, high, level)) {
         from = to + 1;
       } else if (to == END || !reaches(pieces, piece + 1, high, level)) {
-        cases.add(new StateRanges(pieces.process, from, to, ANY));
+        cases[count++] = new StateRanges(pieces.process, from, to, ANY);
       }
     }
-    return cases;
+    return StateRanges.first(cases, count);
   }
 
   private static boolean reaches(Pieces pieces, int piece, boolean high, long level) {
-    return (high ? pieces.values[piece] : -pieces.values[piece]) >= level;
+    return (high ? pieces.valueOf(piece) : -pieces.valueOf(piece)) >= level;
   }
 
-  /** The settled operands don't decide, or else the bounds would have. */
-  private List<StateRanges> ofPick(Pick pick, boolean high, long level) {
-    visit(pick.operands.length >>> 8);
-    boolean isAny = pick.greatest == high;
-    List<StateRanges> cases = isAny ? new ArrayList<>() : EVERYWHERE;
+  /** No settled operand does, or else the bounds would have decided. */
+  private StateRanges[] anyReaches(Pick pick, boolean high, long level) {
+    var cases = new Union();
     for (int slot = pick.nextOpen(0); slot >= 0; slot = pick.nextOpen(slot + 1)) {
-      List<StateRanges> own = atLeast(pick.operands[slot], high, level);
-      if (isAny) {
-        cases.addAll(own);
-      } else {
-        cases = and(cases, own);
-      }
+      cases.add(atLeast(pick.operands[slot], high, level));
+    }
+    return cases.toArray();
+  }
+
+  /** A long "and" is not divided into cases by the stretches of its locals. */
+  private StateRanges[] allReach(Pick pick, boolean high, long level) {
+    boolean isLong = !hasFewOpenParts(pick);
+    StateRanges[] cases = EVERYWHERE;
+    for (int slot = pick.nextOpen(0); slot >= 0; slot = pick.nextOpen(slot + 1)) {
+      StateRanges[] own = atLeast(pick.operands[slot], high, level);
+      boolean joins =
+          isLong
+              && pick.operands[slot] instanceof Pieces
+              && own.length > 1
+              && own.length <= FEW_CASES;
+      cases = and(cases, joins ? new StateRanges[] {StateRanges.joining(own)} : own);
     }
     return cases;
   }
 
-  private static boolean hasFewOpenParts(Total total) {
-    int slot = total.nextOpen(0);
+  private static boolean hasFewOpenParts(SlidingTerm.Compound term) {
+    int slot = term.operands.length <= FEW_PARTS ? -1 : term.nextOpen(0);
     for (int count = 0; count < FEW_PARTS && slot >= 0; count++) {
-      slot = total.nextOpen(slot + 1);
+      slot = term.nextOpen(slot + 1);
     }
     return slot < 0;
   }
 
   /** Where the open parts from this slot on exceed their worst values by so much in all. */
-  private List<StateRanges> partsRise(Total total, int slot, boolean high, long needed) {
+  private StateRanges[] partsRise(Total total, int slot, boolean high, long needed) {
     if (needed <= 0) {
       return EVERYWHERE;
     }
@@ -260,54 +275,69 @@ final class Rises {
     if (nextSlot < 0) {
       return atLeast(part, isHigh, addExact(worst, Math.ceilDiv(needed, factor)));
     }
-    List<StateRanges> cases = new ArrayList<>(partsRise(total, nextSlot, high, needed));
+    Union cases = new Union().add(partsRise(total, nextSlot, high, needed));
     long left = needed;
     for (long level = worst; level < part.best(isHigh) && left > 0; ) {
       long next = nextLevel(part, isHigh, level);
       left = subtractExact(needed, multiplyExact(factor, subtractExact(next, worst)));
-      List<StateRanges> others = partsRise(total, nextSlot, high, left);
-      cases.addAll(others.isEmpty() ? others : and(atLeast(part, isHigh, level + 1), others));
+      StateRanges[] others = partsRise(total, nextSlot, high, left);
+      cases.add(others.length == 0 ? others : and(atLeast(part, isHigh, level + 1), others));
       level = next;
     }
-    return cases;
+    return cases.toArray();
   }
 
   /** It takes each rise that the others can't do without, or else at least one. */
-  private List<StateRanges> enoughRises(SlidingTerm term, boolean high, long needed) {
+  private StateRanges[] enoughRises(SlidingTerm term, boolean high, long needed) {
     List<Rise> rises = new ArrayList<>();
     add(term, high, 1, EVERYWHERE, rises);
     long spare = -needed;
     for (Rise rise : rises) {
       spare = addExact(spare, rise.weight);
     }
-    List<StateRanges> all = EVERYWHERE;
-    List<StateRanges> any = new ArrayList<>(rises.size());
+    StateRanges[] all = EVERYWHERE;
+    var any = new Union();
     for (Rise rise : rises) {
       all = rise.weight > spare ? and(all, rise.cases) : all;
-      any.addAll(rise.cases);
+      any.add(rise.cases);
     }
-    return all == EVERYWHERE ? any : all;
+    return all == EVERYWHERE ? any.toArray() : all;
+  }
+
+  /** Where some open message is in flight. */
+  private StateRanges[] anyInFlight(Flights flights) {
+    visit(flights.openCount() + (flights.messages.length >>> 8));
+    var cases = new StateRanges[flights.openCount()];
+    int count = 0;
+    for (int slot = flights.nextOpen(0); slot >= 0; slot = flights.nextOpen(slot + 1)) {
+      cases[count++] = inFlight(flights, slot);
+    }
+    return cases;
   }
 
   /** If they have too many combinations, it is just one of the two. */
-  private List<StateRanges> and(List<StateRanges> some, List<StateRanges> others) {
+  private StateRanges[] and(StateRanges[] some, StateRanges[] others) {
     if (some == EVERYWHERE || others == EVERYWHERE) {
       return some == EVERYWHERE ? others : some;
     }
-    List<StateRanges> fewer = some.size() <= others.size() ? some : others;
-    if ((long) some.size() * others.size() > FEW_PAIRS) {
+    StateRanges[] fewer = some.length <= others.length ? some : others;
+    if ((long) some.length * others.length > FEW_PAIRS) {
       return fewer;
     }
-    visit(some.size() * others.size() / 2);
-    List<StateRanges> both = new ArrayList<>(Math.max(some.size(), others.size()));
-    for (int one = 0; one < some.size(); one++) {
-      for (int other = 0; other < others.size(); other++) {
-        StateRanges ranges = some.get(one).and(others.get(other));
-        if (ranges != null) {
-          both.add(ranges);
+    int pairs = some.length * others.length;
+    visit(pairs / 2);
+    var both = new StateRanges[Math.min(pairs, Math.max(FEW_CASES, some.length + others.length))];
+    int count = 0;
+    for (StateRanges one : some) {
+      for (StateRanges other : others) {
+        StateRanges ranges = one.and(other);
+        if (ranges != null && count == both.length) {
+          return fewer;
+        } else if (ranges != null) {
+          both[count++] = ranges;
         }
       }
     }
-    return both.size() > Math.max(FEW_CASES, some.size() + others.size()) ? fewer : both;
+    return StateRanges.first(both, count);
   }
 }

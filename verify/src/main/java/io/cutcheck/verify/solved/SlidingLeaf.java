@@ -12,7 +12,7 @@ import io.cutcheck.verify.term.GroundTerm.Traffic;
 abstract sealed class SlidingLeaf extends SlidingTerm {
   interface EventSink {
     /** The event leads to this state, and the leaf knows it by the tag. */
-    void accept(int process, int state, int tag);
+    void accept(SlidingLeaf leaf, int process, int state, int tag);
   }
 
   /** Whether it has been told of an event since its bounds were set. */
@@ -29,12 +29,17 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
 
   /** A {@link Local}, of which the window has the pieces {@code first} to {@code last}. */
   static final class Pieces extends SlidingLeaf {
+    private static final int UNEVEN = -1;
+
     final int process;
     final int[] states;
     final long[] values;
     int first;
     int last;
     private final int end;
+
+    /** If the values are 0 and 1 in turn, that of the even pieces, which saves reading them. */
+    private final int atEven;
 
     Pieces(Local local, CutInterval cuts) {
       process = local.process();
@@ -43,13 +48,22 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
       first = local.pieceAt(cuts.lower()[process]);
       last = first;
       end = local.pieceAt(cuts.upper()[process]);
+      boolean alternates = local.isBoolean();
+      for (int piece = first; piece < end && alternates; piece++) {
+        alternates = values[piece] != values[piece + 1];
+      }
+      atEven = alternates ? (int) values[first] ^ first & 1 : UNEVEN;
       refresh();
+    }
+
+    long valueOf(int piece) {
+      return atEven == UNEVEN ? values[piece] : atEven ^ piece & 1;
     }
 
     @Override
     void listEvents(CutInterval cuts, EventSink sink) {
       for (int piece = first + 1; piece <= end; piece++) {
-        sink.accept(process, states[piece], 0);
+        sink.accept(this, process, states[piece], 0);
       }
     }
 
@@ -64,6 +78,9 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
 
     @Override
     long refresh() {
+      if (atEven != UNEVEN) {
+        return first < last ? setBounds(0, 1) : setBounds(valueOf(first), valueOf(first));
+      }
       long least = values[first];
       long most = least;
       for (int piece = first + 1; piece <= last; piece++) {
@@ -83,14 +100,17 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
 
     final int[] messages;
     final long[] weights;
+    final boolean arePositive;
     private final byte[] stages;
     private final long[] openSlots;
+    private int openCount;
     private long least;
     private long most;
 
     Flights(Traffic traffic, CutInterval cuts) {
       messages = traffic.messages();
       weights = traffic.weights();
+      arePositive = traffic.min() == 0;
       stages = new byte[messages.length];
       openSlots = Bits.forSize(messages.length);
       Run run = cuts.run();
@@ -108,6 +128,10 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
     /** The slot of the first open message from this one on, or -1. */
     int nextOpen(int from) {
       return Bits.next(openSlots, from);
+    }
+
+    int openCount() {
+      return openCount;
     }
 
     boolean isSurelySent(int slot) {
@@ -140,11 +164,10 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
       }
     }
 
-    private static void listIfOpen(
-        int process, int event, int tag, CutInterval cuts, EventSink sink) {
+    private void listIfOpen(int process, int event, int tag, CutInterval cuts, EventSink sink) {
       int state = event - cuts.order().first(process) + 1;
       if (state > cuts.lower()[process] && state <= cuts.upper()[process]) {
-        sink.accept(process, state, tag);
+        sink.accept(this, process, state, tag);
       }
     }
 
@@ -159,6 +182,7 @@ abstract sealed class SlidingLeaf extends SlidingTerm {
       long ofPossible = weight * (possible(after) - possible(before));
       least += weight > 0 ? ofCertain : ofPossible;
       most += weight > 0 ? ofPossible : ofCertain;
+      openCount += possible(after) - certain(after) - (possible(before) - certain(before));
       Bits.put(openSlots, slot, certain(after) != possible(after));
     }
 

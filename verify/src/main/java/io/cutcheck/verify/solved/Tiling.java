@@ -26,9 +26,6 @@ public final class Tiling {
   /** A narrower tile takes another's place if it saves one in so many events. */
   private static final int WORTH_RESTRICTING = 8;
 
-  private static final int FREE_MISSES = 4;
-  private static final int MOST_DOUBLINGS = 5;
-
   /**
    * The splits from {@code from} up to {@code to} are still to be made in it. It has its condition
    * in at most one form: none until that has been written out, then a sliding one, which it shares,
@@ -47,8 +44,7 @@ public final class Tiling {
   private long widestLeafWritten = Long.MAX_VALUE;
 
   private final CliqueBound cliques;
-  private int missesInARow;
-  private int windowsToSkip;
+  private final Backoff byCliques = new Backoff();
 
   private Tiling(
       Function<CutInterval, GroundTerm> writer,
@@ -100,15 +96,11 @@ public final class Tiling {
     return narrowAndClose(isWindow ? restricted(wider, tile.cuts) : wider, tile);
   }
 
-  /** Each miss in a row doubles the windows that then go straight to the solver. */
   private boolean isRefutedByCliques(Tile window) {
-    if (!window.sliding.root.isOpen() || windowsToSkip-- > 0) {
-      return window.sliding.root.max == 0;
-    }
-    boolean isRefuted = cliques.refutes(window.sliding.root, window.cuts);
-    missesInARow = isRefuted ? 0 : missesInARow + 1;
-    windowsToSkip = (1 << Math.clamp(missesInARow - FREE_MISSES, 0, MOST_DOUBLINGS)) - 1;
-    return isRefuted;
+    SlidingTerm condition = window.sliding.root;
+    return condition.isOpen()
+        ? byCliques.isDue() && byCliques.record(cliques.refutes(condition, window.cuts))
+        : condition.max == 0;
   }
 
   private Optional<int[]> narrowAndClose(GroundTerm given, Tile tile) {

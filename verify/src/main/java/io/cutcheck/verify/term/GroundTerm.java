@@ -67,6 +67,24 @@ public sealed interface GroundTerm {
           : new Local(process, states, values, first, last, min, max);
     }
 
+    /** The same pieces of the same arrays. A record's own methods are slow until optimised. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Local it
+          && values == it.values
+          && states == it.states
+          && process == it.process
+          && first == it.first
+          && last == it.last
+          && min == it.min
+          && max == it.max;
+    }
+
+    @Override
+    public int hashCode() {
+      return ((process * 31 + first) * 31 + last) * 31 + System.identityHashCode(values);
+    }
+
     public long valueAt(int state) {
       return values[pieceAt(state)];
     }

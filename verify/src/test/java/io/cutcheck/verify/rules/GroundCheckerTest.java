@@ -48,6 +48,8 @@ class GroundCheckerTest {
               + " for i in keys(\"log\"))",
           "any(i == \"1\" and p.log[i] != q.log[i] for p, q in pairs(procs) for i in q.log)",
           "any(p.a and q.up - q.x > p.up + 3 for p, q in pairs(procs) if q.b)",
+          "count(any(p.x in q.log for q in procs) for p in procs) == 1",
+          "sum(q.log[p.up] for p in procs for q in procs) % 2 == 1",
           "all(p.up >= q.up - 1 for p, q in pairs(procs))",
           "any(max(-q.x, min(p.log[i] for p in procs)) == 1 or max(p.log[i] for p in procs if p.b)"
               + " == q.up for q in procs for i in q.log)",

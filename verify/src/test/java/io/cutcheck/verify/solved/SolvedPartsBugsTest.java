@@ -28,7 +28,17 @@ class SolvedPartsBugsTest {
           "PairProbes",
           "Gates",
           "FirstCases",
-          "WeightedLiterals");
+          "WeightedLiterals",
+          "SlidingCondition",
+          "SlidingTerm",
+          "SlidingLeaf",
+          "OpenPart",
+          "Rises",
+          "StateRanges",
+          "CaseOrder",
+          "DisjointStretches",
+          "CliqueBound",
+          "Bits");
 
   private enum Fate {
     FAILS_A_TEST,
@@ -41,7 +51,14 @@ class SolvedPartsBugsTest {
 
   /** Is loaded again, to see the instrumented checker. The cheapest come first. */
   public static final class PartTests implements IntFunction<Boolean> {
-    private static final int COUNT = 14;
+    private static final int OF_THE_SOLVER = 14;
+
+    /** For more samples of the sweep, give {@code -Druns=24}. */
+    private static final List<SweepTest.Sample> SAMPLES =
+        IntStream.range(0, Integer.getInteger("runs", 2)).mapToObj(SweepTest.Sample::of).toList();
+
+    private static final int TESTS_A_SAMPLE = 1 + SweepTest.SUMS.size();
+    private static final int COUNT = OF_THE_SOLVER + SAMPLES.size() * TESTS_A_SAMPLE;
 
     @Override
     public Boolean apply(int number) {
@@ -60,9 +77,19 @@ class SolvedPartsBugsTest {
         case 10 -> new PairProbesTest().bothProbersClaimOnlyWhatFollows(64);
         case 11 -> new PairProbesTest().bothProbersClaimOnlyWhatFollows(65);
         case 12 -> new PairProbesTest().bothProbersClaimOnlyWhatFollows(513);
-        default -> BoundReplayTest.onRandomInstances(100);
+        case 13 -> BoundReplayTest.onRandomInstances(100);
+        default -> sweep(number - OF_THE_SOLVER);
       }
       return true;
+    }
+
+    private static void sweep(int number) {
+      SweepTest.Sample sample = SAMPLES.get(number / TESTS_A_SAMPLE);
+      if (number % TESTS_A_SAMPLE == 0) {
+        SweepTest.orderCases(sample);
+      } else {
+        SweepTest.sweep(sample, "highest " + SweepTest.SUMS.get(number % TESTS_A_SAMPLE - 1));
+      }
     }
   }
 

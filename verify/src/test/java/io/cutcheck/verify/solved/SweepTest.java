@@ -26,6 +26,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -39,6 +40,9 @@ class SweepTest {
   static final List<String> SUMS =
       List.of(
           "count(seq(p) % 3 == 1 for p in procs) - 2 * count(true for m in inflight)",
+          "9 * count(any(seq(p) % 2 == 1 and seq(q) % 3 == 0 for p, q in pairs(procs)) for r in"
+              + " procs if seq(r) == 1) + count(seq(p) % 2 == 1 for p in procs) - count(true for m"
+              + " in inflight)",
           "count(seq(p) % 4 > seq(q) % 3 for p, q in pairs(procs))",
           "count(any(dst(m) == name(p) for m in inflight) for p in procs)",
           "count(seq(p) % 2 == 1 and count(src(m) == name(p) for m in inflight) < 2 for p in"
@@ -98,6 +102,8 @@ class SweepTest {
       var queries = new RandomHistoryQueries(seed);
       for (String sum : SUMS) {
         sharp += sweep(sample, "highest " + sum);
+      }
+      for (int count = 0; count < 5; count++) {
         sweep(sample, queries.peak());
         sweep(sample, "possibly " + queries.predicate());
       }
@@ -177,7 +183,7 @@ class SweepTest {
           Bits.put(met[at], cut, has(cases.get(at), cuts.get(cut)));
         }
       }
-      long[][] ended = order.endedBefore(cases, window);
+      long[][] ended = order.endedBefore(cases.toArray(StateRanges[]::new), window);
       int wrong = 0;
       for (int one = 0; one < size; one++) {
         for (int other = 0; other <= one; other++) {
@@ -225,13 +231,13 @@ class SweepTest {
     try {
       return Rises.of(term, high, run, Meter.unlimited());
     } catch (Rises.TooMany _) {
-      return List.of(new Rise(term.max - term.min, List.of(StateRanges.ANY)));
+      return List.of(new Rise(term.max - term.min, StateRanges.EVERYWHERE));
     }
   }
 
   private static long weightAt(List<Rise> rises, int[] cut) {
     return rises.stream()
-        .filter(rise -> rise.cases().stream().anyMatch(it -> has(it, cut)))
+        .filter(rise -> Stream.of(rise.cases()).anyMatch(it -> has(it, cut)))
         .mapToLong(Rise::weight)
         .sum();
   }
@@ -240,6 +246,8 @@ class SweepTest {
     return ranges.isAny()
         || cut[ranges.process()] >= ranges.from()
             && cut[ranges.process()] <= ranges.to()
+            && (ranges.stretches() == null
+                || Stream.of(ranges.stretches()).anyMatch(it -> has(it, cut)))
             && has(ranges.rest(), cut);
   }
 }
