@@ -8,6 +8,8 @@ import io.cutcheck.testkit.PlantedBugs.Trial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -53,12 +55,16 @@ class SolvedPartsBugsTest {
   public static final class PartTests implements IntFunction<Boolean> {
     private static final int OF_THE_SOLVER = 14;
 
-    /** For more samples of the sweep, give {@code -Druns=24}. */
-    private static final List<SweepTest.Sample> SAMPLES =
-        IntStream.range(0, Integer.getInteger("runs", 2)).mapToObj(SweepTest.Sample::of).toList();
+    private final Map<Integer, SweepTest.Sample> samples = new ConcurrentHashMap<>();
 
-    private static final int TESTS_A_SAMPLE = 1 + SweepTest.SUMS.size();
-    private static final int COUNT = OF_THE_SOLVER + SAMPLES.size() * TESTS_A_SAMPLE;
+    /** For more samples of the sweep, give {@code -Druns=24}. */
+    private static int count() {
+      return OF_THE_SOLVER + Integer.getInteger("runs", 2) * testsOfASample();
+    }
+
+    private static int testsOfASample() {
+      return 1 + SweepTest.SUMS.size();
+    }
 
     @Override
     public Boolean apply(int number) {
@@ -83,12 +89,13 @@ class SolvedPartsBugsTest {
       return true;
     }
 
-    private static void sweep(int number) {
-      SweepTest.Sample sample = SAMPLES.get(number / TESTS_A_SAMPLE);
-      if (number % TESTS_A_SAMPLE == 0) {
+    private void sweep(int number) {
+      SweepTest.Sample sample =
+          samples.computeIfAbsent(number / testsOfASample(), SweepTest.Sample::of);
+      if (number % testsOfASample() == 0) {
         SweepTest.orderCases(sample);
       } else {
-        SweepTest.sweep(sample, "highest " + SweepTest.SUMS.get(number % TESTS_A_SAMPLE - 1));
+        SweepTest.sweep(sample, "highest " + SweepTest.SUMS.get(number % testsOfASample() - 1));
       }
     }
   }
@@ -128,7 +135,7 @@ class SolvedPartsBugsTest {
 
   private List<Trial<Boolean>> soundTrials() {
     return PlantedBugs.onTrialThreads(
-        IntStream.range(0, PartTests.COUNT).boxed().toList(),
+        IntStream.range(0, PartTests.count()).boxed().toList(),
         number -> PlantedBugs.run(PlantedBugs.NONE, Long.MAX_VALUE, () -> tests.apply(number)));
   }
 
