@@ -59,11 +59,11 @@ class SolvedPartsBugsTest {
 
     /** For more samples of the sweep, give {@code -Druns=24}. */
     private static int count() {
-      return OF_THE_SOLVER + Integer.getInteger("runs", 2) * testsOfASample();
+      return OF_THE_SOLVER + Integer.getInteger("runs", 1) * testsOfASample();
     }
 
     private static int testsOfASample() {
-      return 1 + SweepTest.SUMS.size();
+      return 1 + SweepTest.QUERIES.size();
     }
 
     @Override
@@ -95,7 +95,7 @@ class SolvedPartsBugsTest {
       if (number % testsOfASample() == 0) {
         SweepTest.orderCases(sample);
       } else {
-        SweepTest.sweep(sample, "highest " + SweepTest.SUMS.get(number % testsOfASample() - 1));
+        SweepTest.sweep(sample, SweepTest.QUERIES.get(number % testsOfASample() - 1));
       }
     }
   }

@@ -37,8 +37,12 @@ class SweepTest {
   private static final int RUNS = Integer.getInteger("runs", 24);
   private static final int WINDOWS = 5;
 
-  static final List<String> SUMS =
+  private static final List<String> SUMS =
       List.of(
+          "count(sum(2 * (m.credits % 2) - 1 for m in inflight if dst(m) == name(p)) >= 0 for p in"
+              + " procs)",
+          "count(all(seq(q) % 3 != 0 or q == p for q in procs) and seq(p) % 3 == 0 for p in procs)"
+              + " + count(seq(p) % 3 == 1 for p in procs)",
           "count(seq(p) % 3 == 1 for p in procs) - 2 * count(true for m in inflight)",
           "9 * count(any(seq(p) % 2 == 1 and seq(q) % 3 == 0 for p, q in pairs(procs)) for r in"
               + " procs if seq(r) == 1) + count(seq(p) % 2 == 1 for p in procs) - count(true for m"
@@ -65,6 +69,18 @@ class SweepTest {
           "count((seq(p) if seq(q) % 2 == 0 else 2 * seq(q)) + seq(r) % 2 > 4 for p, q in"
               + " pairs(procs) for r in procs if r != p and r != q)",
           "sum(seq(p) % 4 * 3 - seq(q) % 2 for p, q in pairs(procs) if seq(p) % 3 < seq(q) % 4)");
+
+  private static final String IN_FLIGHT = "count(true for m in inflight)";
+  private static final String ODD = "count(seq(p) % 2 == 1 for p in procs)";
+
+  static final List<String> QUERIES =
+      Stream.concat(
+              SUMS.stream().map(it -> "highest " + it),
+              Stream.of(
+                  "possibly %s >= 4 or %s >= 4 or %s == 0".formatted(IN_FLIGHT, ODD, ODD),
+                  "possibly %s >= 3 or %s >= 2".formatted(ODD, IN_FLIGHT),
+                  "possibly %s >= 2 and %s >= 2".formatted(IN_FLIGHT, ODD)))
+          .toList();
 
   /** A run with all its cuts. */
   record Sample(int seed, Trace trace, ClockSkew skew, List<int[]> cuts) {
@@ -100,8 +116,8 @@ class SweepTest {
     for (int seed = 0; seed < RUNS; seed++) {
       Sample sample = Sample.of(seed);
       var queries = new RandomHistoryQueries(seed);
-      for (String sum : SUMS) {
-        sharp += sweep(sample, "highest " + sum);
+      for (String query : QUERIES) {
+        sharp += sweep(sample, query);
       }
       for (int count = 0; count < 5; count++) {
         sweep(sample, queries.peak());
