@@ -23,10 +23,16 @@ final class CliqueBound {
   private final CaseOrder order;
   private final Meter meter;
   private final Backoff byRare = new Backoff();
+  private long casesCovered;
 
   CliqueBound(HappenedBefore order, Meter meter) {
     this.order = new CaseOrder(order, meter);
     this.meter = meter;
+  }
+
+  /** How many cases it has tried to cover so far. */
+  long casesCovered() {
+    return casesCovered;
   }
 
   /** True only if the condition is false at each cut of the window to which it has been moved. */
@@ -93,6 +99,7 @@ final class CliqueBound {
     if (total < wanted || count > MOST_CASES) {
       return total < wanted;
     }
+    casesCovered += count;
     var cases = new StateRanges[count];
     long[] weights = new long[count];
     int[] firstOfRise = new int[count];

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Divides the cuts into windows, and closes each by bounds or by a {@link WindowCheck}. Each split
- * is into the cuts that have an event and those that lack it. So the windows cover all cuts
+ * Divides the cuts into windows, and closes each by the sweep or by a {@link WindowCheck}. Each
+ * split is into the cuts that have an event and those that lack it. So the windows cover all cuts
  * whichever events the proof names, and those only affect the cost.
  */
 public final class Tiling {
@@ -37,21 +37,19 @@ public final class Tiling {
   private final Derivation.SolvedWindows step;
   private final Function<CutInterval, GroundTerm> writer;
   private final Meter meter;
+  private final SweepStride sweep;
   private final Deque<Tile> open = new ArrayDeque<>();
 
   // A process that is seldom heard keeps all tiles wide, so their splits say more of their size.
   private int mostSplitsWritten = Integer.MAX_VALUE;
   private long widestLeafWritten = Long.MAX_VALUE;
 
-  private final CliqueBound cliques;
-  private final Backoff byCliques = new Backoff();
-
   private Tiling(
       Function<CutInterval, GroundTerm> writer,
       CutInterval cuts,
       Derivation.SolvedWindows step,
       Meter meter) {
-    this.cliques = new CliqueBound(cuts.order(), meter);
+    this.sweep = new SweepStride(cuts.order(), meter);
     this.writer = writer;
     this.step = step;
     this.meter = meter;
@@ -81,11 +79,10 @@ public final class Tiling {
 
   private Optional<int[]> closeOrSplit(Tile tile) {
     boolean isWindow = tile.from == tile.to;
-    if (tile.sliding != null && isWindow) {
-      tile.sliding.moveTo(tile.cuts);
-      return isRefutedByCliques(tile)
-          ? Optional.empty()
-          : narrowAndClose(OpenPart.of(tile.sliding.root, meter), tile);
+    if (tile.sliding != null && sweep.refutes(tile.sliding, tile.cuts, tile.to - tile.from + 1)) {
+      return Optional.empty();
+    } else if (tile.sliding != null && isWindow) {
+      return narrowAndClose(OpenPart.of(tile.sliding.root, meter), tile);
     }
     GroundTerm wider =
         tile.sliding != null || tile.condition != null ? tile.condition : writtenOut(tile);
@@ -94,13 +91,6 @@ public final class Tiling {
       return Optional.empty();
     }
     return narrowAndClose(isWindow ? restricted(wider, tile.cuts) : wider, tile);
-  }
-
-  private boolean isRefutedByCliques(Tile window) {
-    SlidingTerm condition = window.sliding.root;
-    return condition.isOpen()
-        ? byCliques.isDue() && byCliques.record(cliques.refutes(condition, window.cuts))
-        : condition.max == 0;
   }
 
   private Optional<int[]> narrowAndClose(GroundTerm given, Tile tile) {
