@@ -55,7 +55,7 @@ class SolvedPartsBugsTest {
   public static final class PartTests implements IntFunction<Boolean> {
     private static final int OF_THE_SOLVER = 14;
 
-    private final Map<Integer, SweepTest.Sample> samples = new ConcurrentHashMap<>();
+    private final Map<Integer, SlidingWindowTest.Sample> samples = new ConcurrentHashMap<>();
 
     /** For more samples of the sweep, give {@code -Druns=24}. */
     private static int count() {
@@ -63,7 +63,7 @@ class SolvedPartsBugsTest {
     }
 
     private static int testsOfASample() {
-      return 1 + SweepTest.QUERIES.size();
+      return 1 + SlidingWindowTest.QUERIES.size();
     }
 
     @Override
@@ -90,12 +90,13 @@ class SolvedPartsBugsTest {
     }
 
     private void sweep(int number) {
-      SweepTest.Sample sample =
-          samples.computeIfAbsent(number / testsOfASample(), SweepTest.Sample::of);
+      SlidingWindowTest.Sample sample =
+          samples.computeIfAbsent(number / testsOfASample(), SlidingWindowTest.Sample::of);
       if (number % testsOfASample() == 0) {
-        SweepTest.orderCases(sample);
+        SlidingWindowTest.orderCases(sample);
       } else {
-        SweepTest.sweep(sample, SweepTest.QUERIES.get(number % testsOfASample() - 1));
+        SlidingWindowTest.sweep(
+            sample, SlidingWindowTest.QUERIES.get(number % testsOfASample() - 1));
       }
     }
   }

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
  * Moves a window about at random, and holds each part of the sweep against all its cuts. For a
  * longer search, give {@code -Druns=3000}.
  */
-class SweepTest {
+class SlidingWindowTest {
   private static final int RUNS = Integer.getInteger("runs", 24);
   private static final int WINDOWS = 5;
 
