@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /**
@@ -82,6 +83,11 @@ public final class Tiling {
     if (tile.sliding != null && sweep.refutes(tile.sliding, tile.cuts, tile.to - tile.from + 1)) {
       return Optional.empty();
     } else if (tile.sliding != null && isWindow) {
+      OptionalInt middle = sweep.halvingEvent(tile.cuts);
+      if (middle.isPresent()) {
+        split(tile, middle.getAsInt());
+        return Optional.empty();
+      }
       return narrowAndClose(OpenPart.of(tile.sliding.root, meter), tile);
     }
     GroundTerm wider =
@@ -145,8 +151,14 @@ public final class Tiling {
   }
 
   private void split(Tile tile) {
+    boolean isHinted = tile.from < tile.to;
+    split(
+        tile,
+        isHinted ? step.splits()[(tile.from + tile.to) >>> 1] : middleOfWidestProcess(tile.cuts));
+  }
+
+  private void split(Tile tile, int event) {
     int middle = (tile.from + tile.to) >>> 1;
-    int event = tile.from < tile.to ? step.splits()[middle] : middleOfWidestProcess(tile.cuts);
     int next = Math.min(middle + 1, tile.to);
     tile.cuts
         .with(meter, event)
