@@ -91,10 +91,7 @@ final class CaseLister {
         listWhere(operands[0], 1, operands[1], sign, level, from, to);
         listWhere(operands[0], -1, operands[2], sign, level, from, to);
       }
-      case SUM -> {
-        long needed = subtractExact(level, multiplyExact(sign, function.constant));
-        listSum(function, 0, operands.length, sign, needed, from, to);
-      }
+      case SUM -> listSum(function, sign, level, from, to);
       case CONSTANT, PRODUCT -> throw new TooMany();
     }
   }
@@ -246,6 +243,19 @@ final class CaseLister {
       tick = Math.max(tick, cases.to(at));
     }
     return tick;
+  }
+
+  private void listSum(CutFunction sum, int sign, long level, int from, int to) {
+    if (level - 1 > least(sum, sign)) {
+      long needed = subtractExact(level, multiplyExact(sign, sum.constant));
+      listSum(sum, 0, sum.operands.length, sign, needed, from, to);
+      return;
+    }
+    // Any addend that is above its least value will do.
+    for (int at = 0; at < sum.operands.length; at++) {
+      long factor = multiplyExact(sign, sum.factors[at]);
+      list(sum.operands[at], factor, least(sum.operands[at], factor) + 1, from, to);
+    }
   }
 
   /** Some addends, times the sign, are at least a level that is above their least total. */

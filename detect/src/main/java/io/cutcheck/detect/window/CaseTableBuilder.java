@@ -18,7 +18,7 @@ final class CaseTableBuilder {
   private static final int STEPS_PER_CASE = 16;
   private static final int STEPS_PER_TICK = 4;
   private static final int FEW_UNITS = 8;
-  private static final int SHARE_AT_FIRST = 32;
+  private static final int SHARE_AT_FIRST = 16;
   private static final int LEAST_EVENTS = 1_000;
 
   private final TickRange ticks;
@@ -40,7 +40,10 @@ final class CaseTableBuilder {
   private int literalCount;
   private int memberCount;
   private long constant;
-  private double allowed;
+  private long liveTicks;
+
+  /** The share of the limits that may be used so far, so that a hopeless try ends soon. */
+  private double allowed = 1.0 / SHARE_AT_FIRST;
 
   /** The ranges of ticks at which the member at hand is sure, each with its first tick on top. */
   private final LongArrayList sureRanges = new LongArrayList();
@@ -50,7 +53,6 @@ final class CaseTableBuilder {
     this.meter = meter;
     mostFields = EngineLimits.CASE_FIELDS_PER_EVENT * events;
     mostSteps = meter.remaining();
-    allowed = (double) mostSteps / SHARE_AT_FIRST;
     stack = new CaseStack(windows.order(), meter);
     lister = new CaseLister(windows.order(), stack, meter);
     sure = new long[ticks.last() - ticks.first() + 2];
@@ -75,40 +77,29 @@ final class CaseTableBuilder {
     }
   }
 
-  /** The function is about this share of the whole, and brings as much of the steps with it. */
+  /** The function is about this share of the whole, and brings as much of the limits with it. */
   private void add(CutFunction function, long factor, double share) {
-    if (factor == 0) {
-      return;
-    } else if (function.kind == Kind.SUM) {
+    CutFunction[] operands = function.operands;
+    if (function.kind == Kind.SUM) {
       constant = Math.addExact(constant, Math.multiplyExact(factor, function.constant));
-      for (int at = 0; at < function.operands.length; at++) {
-        long inner = Math.multiplyExact(factor, function.factors[at]);
-        add(function.operands[at], inner, share / function.operands.length);
-      }
-      return;
-    }
-    if (function.kind == Kind.CHOICE && function.spread() > 1) {
-      CutFunction condition = function.operands[0];
-      CutFunction negation = CutFunction.sum(1, new long[] {-1}, condition);
-      if (function.operands[2] == CutFunction.ZERO && function.operands[1].kind == Kind.SUM) {
-        addWhere(condition, function.operands[1], factor, share);
-        return;
-      } else if (function.operands[1] == CutFunction.ZERO
-          && function.operands[2].kind == Kind.SUM) {
-        addWhere(negation, function.operands[2], factor, share);
-        return;
-      }
-    } else if (function.kind == Kind.PRODUCT) {
-      int at = isCondition(function.operands[0]) ? 0 : 1;
-      if (isCondition(function.operands[at])) {
+      for (int at = 0; at < operands.length; at++) {
         add(
-            CutFunction.choice(function.operands[at], function.operands[1 - at], CutFunction.ZERO),
-            factor,
-            share);
-        return;
+            operands[at],
+            Math.multiplyExact(factor, function.factors[at]),
+            share / operands.length);
       }
+    } else if (function.kind == Kind.CHOICE
+        && function.spread() > 1
+        && operands[1].kind == Kind.SUM
+        && operands[2] == CutFunction.ZERO) {
+      addWhere(operands[0], operands[1], factor, share);
+    } else if (function.kind == Kind.PRODUCT && isCondition(operands[0])) {
+      add(CutFunction.choice(operands[0], operands[1], CutFunction.ZERO), factor, share);
+    } else if (function.kind == Kind.PRODUCT && isCondition(operands[1])) {
+      add(CutFunction.choice(operands[1], operands[0], CutFunction.ZERO), factor, share);
+    } else if (factor != 0) {
+      addUnits(function, factor, share);
     }
-    addUnits(function, factor, share);
   }
 
   private static boolean isCondition(CutFunction function) {
@@ -131,8 +122,8 @@ final class CaseTableBuilder {
     if (Math.multiplyExact(weight, function.spread()) > FEW_UNITS) {
       throw new CaseLister.TooMany();
     }
-    allowed += share * mostSteps;
-    stack.allowUpTo((long) allowed);
+    allowed += share;
+    stack.allowUpTo((long) (allowed * mostSteps));
     long least = CaseLister.least(function, factor);
     constant = Math.addExact(constant, least);
     for (int level = 1; level <= function.spread(); level++) {
@@ -218,7 +209,9 @@ final class CaseTableBuilder {
     firstLiterals.add(literalCount);
     literals = IntArrays.grow(literals, literalCount + stack.literalCount(at));
     literalCount = stack.copyLiterals(at, from, to, literals, literalCount);
-    if (3L * members.size() + literalCount > mostFields) {
+    liveTicks += to - from + 1;
+    if (3L * members.size() + literalCount > Math.min(1, 2 * allowed) * mostFields
+        || liveTicks > (long) EngineLimits.LIVE_CASES * sure.length) {
       throw new CaseLister.TooMany();
     }
   }

@@ -33,6 +33,9 @@ final class CausalNodes {
   /** The events whose pasts are being numbered. No two are of one process. */
   private final int[] path;
 
+  /** By process, the edges before this one need no more looking at. */
+  private final int[] nextEdge;
+
   private int[] needed = new int[64];
   private int size = 1;
 
@@ -48,6 +51,7 @@ final class CausalNodes {
     high = new int[processes];
     offset = new int[processes];
     path = new int[processes];
+    nextEdge = new int[processes];
     int open = 0;
     for (int process = 0; process < processes; process++) {
       low[process] = events.first(process) + box.low()[process];
@@ -102,9 +106,10 @@ final class CausalNodes {
     int event = next[process];
     int firstEdge = needs.first(event);
     int endEdge = needs.first(event + 1);
-    for (int edge = firstEdge; edge < endEdge; edge++) {
+    for (int edge = Math.max(firstEdge, nextEdge[process]); edge < endEdge; edge++) {
       int target = needs.target(edge);
       if (target >= next[events.processOf(target)]) {
+        nextEdge[process] = edge + 1;
         return target;
       }
     }

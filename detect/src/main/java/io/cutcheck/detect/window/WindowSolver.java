@@ -61,7 +61,10 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
         term.map(it -> meter -> new CutFunctionCompiler(order.trace(), meter).of(it).times(sign)),
         preparing);
     // The solver's cuts soon pass the schedule's, which then can only matter for a tolerance.
-    if (!tolerance.isNone()) {
+    // A sweep is quicker even then.
+    boolean followsFirst =
+        !tolerance.isNone() && written.all().stream().anyMatch(it -> it.cases() == null);
+    if (followsFirst) {
       best = ScheduleFollower.improve(best, windows, written, following);
     }
     var task = new WindowTask(windows, written, solving.safePoint());
@@ -76,7 +79,7 @@ public record WindowSolver(EventOrder order, Binder binder, WindowSizes sizes, W
     }
     WindowLedger ledger = search.ledger();
     solving.charge(ledger.steps);
-    if (tolerance.isNone() && ledger.bound() > ledger.best.value()) {
+    if (!followsFirst && !tolerance.allows(ledger.best.value(), ledger.bound())) {
       ledger.offer(ScheduleFollower.improve(ledger.best, windows, written, following));
     }
     return Optional.of(

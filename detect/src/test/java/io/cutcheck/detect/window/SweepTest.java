@@ -51,6 +51,7 @@ class SweepTest {
           "count((p.x + q.x) // 2 >= 1 for p, q in pairs(procs))",
           "sum(" + TO_P + " if p.a else 0 for p in procs)",
           "sum(0 if p.b else 1 - " + TO_P + " for p in procs)",
+          "sum(0 if p.a and q.b else " + TO_P + " for p, q in pairs(procs))",
           "sum(p.up % 2 * " + TO_P + " for p in procs)",
           "sum(2 * (p.up % 3) if q.a else q.up % 2 for p, q in pairs(procs))",
           "sum(max(p.x, q.x) for p, q in pairs(procs))",
@@ -81,6 +82,11 @@ class SweepTest {
 
     long valueAt(int[] cut) {
       return function.within(CutBox.at(windows.order().events(), cut), meter()).least;
+    }
+
+    WindowTurn.Outcome sweep(TickRange ticks, long effort, long best) {
+      var turn = new WindowTurn(new Window(ticks, Long.MAX_VALUE, effort), best, 0);
+      return new SweepRunner(windows, table, turn, windows.boxOf(ticks, meter()), meter()).run();
     }
 
     int[] liveAt(int tick) {
@@ -128,7 +134,7 @@ class SweepTest {
                     it -> {
                       swept.add(text);
                       all.incrementAndGet();
-                      open.addAndGet(leavesAGap(it, peaksByTick(it, cuts)) ? 1 : 0);
+                      open.addAndGet(leavesAGap(it, peaksByTick(it, cuts), 4) ? 1 : 0);
                     });
           }
         });
@@ -167,16 +173,13 @@ class SweepTest {
   }
 
   /** Whether the sweep has left something to the solver. */
-  private static boolean leavesAGap(Subject subject, long[] peaks) {
+  private static boolean leavesAGap(Subject subject, long[] peaks, int mostBelow) {
     TickRange ticks = someOf(subject.table.ticks(), subject.random);
     long peak = Arrays.stream(peaks, ticks.first(), ticks.last() + 1).max().orElseThrow();
-    long start = Math.max(subject.function.least, peak - subject.random.nextInt(4));
+    long start = Math.max(subject.function.least, peak - subject.random.nextInt(mostBelow));
     long effort =
         subject.random.nextBoolean() ? WindowLedger.FIRST_SWEEP : WindowLedger.SECOND_SWEEP;
-    var turn = new WindowTurn(new Window(ticks, Long.MAX_VALUE, effort), start, 0);
-    CutBox box = subject.windows.boxOf(ticks, meter());
-    WindowTurn.Outcome outcome =
-        new SweepRunner(subject.windows, subject.table, turn, box, meter()).run();
+    WindowTurn.Outcome outcome = subject.sweep(ticks, effort, start);
     outcome
         .better()
         .ifPresent(
@@ -213,6 +216,36 @@ class SweepTest {
           }
         });
     assertThat(loads.get()).isGreaterThan(2 * RUNS);
+  }
+
+  /** Here a sweep often leaves ticks open, since it does not search at each. */
+  @Test
+  void onLongerRunsNoSweepOfOneTickPassesTheBoundsOfASweepOfAll() {
+    var open = new AtomicInteger();
+    Seeds.inParallel(
+        LongStream.range(0, RUNS),
+        seed -> {
+          var random = new Random(seed * 7919);
+          RandomRun run = RandomRuns.of(seed, 8, 200);
+          Subject.of(run, run.trace(), "highest " + COUNTS.get(1 + (int) (seed % 2)), random)
+              .ifPresent(it -> open.addAndGet(leavesAGap(it, reachedByTick(it), 40) ? 1 : 0));
+        });
+    assertThat(open.get()).isPositive();
+  }
+
+  private static long[] reachedByTick(Subject subject) {
+    TickRange ticks = subject.table.ticks();
+    long[] reached = new long[ticks.last() + 1];
+    long least = subject.function.least;
+    for (int tick = ticks.first(); tick <= ticks.last(); tick++) {
+      reached[tick] =
+          subject
+              .sweep(new TickRange(tick, tick), WindowLedger.FIRST_SWEEP, least)
+              .better()
+              .map(it -> subject.valueAt(it.cut()))
+              .orElse(least);
+    }
+    return reached;
   }
 
   /** Returns how many cases have entered. */
