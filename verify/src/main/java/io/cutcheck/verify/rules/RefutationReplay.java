@@ -27,7 +27,6 @@ import io.cutcheck.verify.term.StepFunctions;
 import io.cutcheck.verify.term.TermBuilder;
 import io.cutcheck.verify.term.WindowBounds;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -175,22 +174,19 @@ final class RefutationReplay {
     GroundTerm disjunction = open.disjunction().orElse(open.term().conjuncts().getFirst());
     CutInterval whole = windowCache.whole();
     TermBuilder terms = new TermBuilder(meter);
-    List<OpenCase> left = new ArrayList<>();
     List<GroundTerm> rest = new ArrayList<>(List.of(Constant.ZERO));
+    var hints = new CaseHints(hinted, this::sums, meter);
     for (GroundTerm disjunct : worthNaming(disjunction, hinted)) {
       GroundTerm named = disjunction.disjuncts().size() > 1 ? disjunct : open.term();
-      List<Derivation> candidates =
-          hinted.isEmpty()
-              ? List.of()
-              : naming(new RelevantEvents(named, whole, meter).processes(), hinted);
-      if (candidates.isEmpty()) {
+      if (hinted.isEmpty()
+          || !hints.add(
+              new RelevantEvents(named, whole, meter).processes(),
+              () -> open.keeping(disjunction, List.of(disjunct), terms))) {
         rest.add(disjunct);
-      } else {
-        left.addAll(
-            firstThatCloses(
-                candidates, open.keeping(disjunction, List.of(disjunct), terms), facts));
       }
     }
+    List<OpenCase> left = new ArrayList<>();
+    hints.forEach((one, candidates) -> left.addAll(firstThatCloses(candidates, one, facts)));
     left.addAll(replay(step.rest(), open.keeping(disjunction, rest, terms), facts));
     return left;
   }
@@ -205,36 +201,14 @@ final class RefutationReplay {
         disjunction.disjuncts(), windows, windowCache.whole().run(), meter);
   }
 
-  /** The refutations of the cases with just these processes, or else of those with more. */
-  private List<Derivation> naming(int[] processes, List<Derivation.Case> cases) {
-    meter.charge(4L * cases.size() + processes.length);
-    List<Derivation.Case> covering =
-        cases.stream().filter(it -> Arrays.equals(it.processes(), processes)).toList();
-    if (covering.isEmpty()) {
-      covering =
-          cases.stream()
-              .filter(
-                  it ->
-                      IntStream.of(processes)
-                          .allMatch(p -> Arrays.binarySearch(it.processes(), p) >= 0))
-              .toList();
-    }
-    int fewest = covering.stream().mapToInt(it -> it.processes().length).min().orElse(0);
-    return covering.stream()
-        .filter(it -> it.processes().length == fewest)
-        .map(Derivation.Case::refutation)
-        .toList();
-  }
-
   private List<OpenCase> firstThatCloses(
       List<Derivation> candidates, OpenCase open, SumFacts facts) {
-
     List<OpenCase> fewest = null;
     for (int i = 0; i < candidates.size() && (fewest == null || !fewest.isEmpty()); i++) {
       List<OpenCase> left = replay(candidates.get(i), open, facts);
       fewest = fewest == null || left.size() < fewest.size() ? left : fewest;
     }
-    return fewest;
+    return fewest == null ? List.of(open) : fewest;
   }
 
   private List<OpenCase> stateSplit(Derivation.StateSplit step, OpenCase open, SumFacts facts) {
