@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Test;
 class PeaksOfSumsTest {
   private static final int RUNS = Integer.getInteger("runs", 12);
   private static final int PROCESSES = 4;
-  private static final int SUMS = 40;
+  private static final int SUMS = 60;
+  private static final int FIRST_BALANCE = 10;
 
   /** Events that do nothing change no peak, but make each flow dear enough for a sweep to pay. */
   private static final int IDLE_EVENTS = 100_000;
@@ -83,7 +84,11 @@ class PeaksOfSumsTest {
     long tooLow = question.query().modality() == Modality.HIGHEST ? peak - 1 : peak + 1;
     Question claim = question.withQuery(question.query().passing(tooLow));
     Proof own = (Proof) verdict.details().get(Verifier.PROOF);
-    for (Proof proof : List.of(own, Proof.of(new Derivation.Repayment(Derivation.BOUNDS)))) {
+    for (Proof proof :
+        List.of(
+            own,
+            Proof.of(new Derivation.Repayment(Derivation.BOUNDS)),
+            Proof.of(Derivation.BOUNDS))) {
       Finding finding =
           new Verifier(trace)
               .certify(claim, new Outcome.NeverHeld("claimed", ""), proof, Meter.unlimited())
@@ -93,10 +98,17 @@ class PeaksOfSumsTest {
     return verdict;
   }
 
-  /** Money is only passed on, so that bounds on each process alone say little about its total. */
+  /**
+   * Money is mostly just passed on, so its total hardly rises, though bounds on each process alone
+   * leave it much room. So the sums with the most room, which go first, seldom have the peak.
+   */
   private static String sum(int sign, Random random) {
-    return "%s + %s + (%d) * sum(p.balance for p in procs(\"n*\"))"
-        .formatted(factor(random) + read(random), total(random), 20 * sign);
+    return "%s + %s + (%d) * (sum(p.balance for p in procs(\"n*\")) - %d)"
+        .formatted(
+            factor(random) + read(random),
+            factor(random) + read(random),
+            sign * (1 + random.nextInt(20)),
+            PROCESSES * FIRST_BALANCE);
   }
 
   private static String total(Random random) {

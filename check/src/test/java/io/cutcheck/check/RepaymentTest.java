@@ -27,6 +27,9 @@ class RepaymentTest {
   private static final int RUNS = Integer.getInteger("runs", 120);
   private static final int WORKERS = 40;
   private static final int KEYS = 30;
+  private static final int USERS = 48;
+  private static final int ROUNDS = 2;
+  private static final int LENT_KEYS = 200;
   private static final int RECORDS = 6_000;
   private static final String AHEAD =
       """
@@ -38,6 +41,7 @@ class RepaymentTest {
       possibly any(sum(q.up for q in procs) - 4 * p.up - 2 * p.term > # for p in procs)
       possibly any(p.a and sum(q.balance for q in procs) + p.up > # for p in procs)
       possibly any(count(q.lease for q in procs) + p.term - sum(q.term for q in procs) < 4 - # for p in procs)
+      possibly any(sum(q.balance for q in procs) + max(p.x, proc("n0").up) > # for p in procs)
       possibly any(p.up + sum(m.credits for m in inflight if dst(m) != name(p)) > # for p in procs)
       """
           .lines()
@@ -82,6 +86,45 @@ class RepaymentTest {
     assertThat(new Checker(trace).check(question, CheckOptions.DEFAULT).status())
         .isEqualTo(Status.HELD);
     assertThat(levelOfClaim(question, trace)).isEqualTo(Finding.Level.REFUSED);
+  }
+
+  /**
+   * The cases of all keys name the same processes, so only the ids of their sums tell them apart.
+   */
+  @Test
+  void theCheckerReplaysOneFlowForEachKey() {
+    Trace trace = loans();
+    String query =
+        "possibly any(sum(u.has[k] for u in procs(\"u*\")) > proc(\"pool\").lent[k] for k in"
+            + " keys(\"lent\"))";
+    Verdict verdict = new Checker(trace).check(Question.adHoc(query), CheckOptions.DEFAULT);
+    assertThat(verdict.outcome().method()).isEqualTo("sum");
+    assertThat(Certification.in(verdict)).contains("confirmed in full");
+    assertThat(verdict.stats().get("checker_steps")).isLessThan(400L * trace.events().count());
+  }
+
+  /** A pool lends a unit of one key after another to each user, who gives it back. */
+  private static Trace loans() {
+    Map<String, StringBuilder> logs = new HashMap<>();
+    for (int round = 0; round < ROUNDS * LENT_KEYS; round++) {
+      StringBuilder pool = logs.computeIfAbsent("pool", _ -> new StringBuilder());
+      for (int user = 0; user < USERS; user++) {
+        Object[] values = {round % LENT_KEYS, round * USERS + user, user, user + 1};
+        pool.append(
+            "{'set':{'lent':{'k%d':%4$d}},'send':[{'id':'a%2$d','to':'u%3$d'}]}%n"
+                .formatted(values));
+        logs.computeIfAbsent("u" + user, _ -> new StringBuilder())
+            .append("{'recv':['a%2$d'],'set':{'has':{'k%1$d':1}}}%n".formatted(values))
+            .append(
+                "{'set':{'has':{'k%d':0}},'send':[{'id':'b%d','to':'pool'}]}%n".formatted(values));
+      }
+      for (int user = 0; user < USERS; user++) {
+        pool.append(
+            "{'recv':['b%d'],'set':{'lent':{'k%d':%d}}}%n"
+                .formatted(round * USERS + user, round % LENT_KEYS, USERS - 1 - user));
+      }
+    }
+    return traceOf(logs);
   }
 
   private static Verdict compare(Question question, Status truth, RandomRun run, Trace trace) {
@@ -129,6 +172,10 @@ class RepaymentTest {
               "{'recv':['b%d'],'set':{'total':{'k%d':%d}}}%n"
                   .formatted(record, key, totals[worker][key]));
     }
+    return traceOf(logs);
+  }
+
+  private static Trace traceOf(Map<String, StringBuilder> logs) {
     Map<String, String> texts = new HashMap<>();
     logs.forEach((name, log) -> texts.put(name + ".jsonl", log.toString().replace('\'', '"')));
     return new RandomRun("pipeline", texts).trace();
