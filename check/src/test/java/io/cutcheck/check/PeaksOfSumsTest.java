@@ -15,6 +15,7 @@ import io.cutcheck.testkit.RandomRuns;
 import io.cutcheck.trace.Trace;
 import io.cutcheck.verify.Finding;
 import io.cutcheck.verify.Verifier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -70,6 +71,29 @@ class PeaksOfSumsTest {
     assertThat(byOneFlow).isGreaterThan(RUNS);
   }
 
+  /** Most sums are far below their bounds, so that the checker's windows leave only a few. */
+  @Test
+  void theCheckerFindsTheOneSumThatPassesItsBound() {
+    for (int seed = 0; seed < 2 * RUNS; seed++) {
+      Random random = new Random(seed);
+      RandomRun run = RandomRuns.of(seed, PROCESSES, 30);
+      Trace trace = run.trace();
+      BruteForce truth = new BruteForce(trace);
+      int passing = random.nextInt(2 * SUMS);
+      List<String> disjuncts = new ArrayList<>();
+      for (int at = 0; at < 2 * SUMS; at++) {
+        String sum = sum(1, random);
+        long peak = truth.peak(Question.adHoc("highest " + sum).query());
+        long slack = at == passing ? -1 : at % 8 == 0 ? 0 : random.nextInt(40);
+        disjuncts.add("%s > %d".formatted(sum, peak + slack));
+      }
+      Question claim = Question.adHoc("possibly " + String.join(" or ", disjuncts));
+      assertThat(levelOf(claim, Proof.of(Derivation.BOUNDS), trace))
+          .as(run.recipe())
+          .isEqualTo(Finding.Level.REFUSED);
+    }
+  }
+
   /** The engine must be right by itself, and no proof may make the checker confirm one less. */
   private static Verdict compare(Question question, Trace small, Trace trace, RandomRun run) {
     String what = question.query().text() + " on " + run;
@@ -89,13 +113,16 @@ class PeaksOfSumsTest {
             own,
             Proof.of(new Derivation.Repayment(Derivation.BOUNDS)),
             Proof.of(Derivation.BOUNDS))) {
-      Finding finding =
-          new Verifier(trace)
-              .certify(claim, new Outcome.NeverHeld("claimed", ""), proof, Meter.unlimited())
-              .finding();
-      assertThat(finding.level()).as(what).isEqualTo(Finding.Level.REFUSED);
+      assertThat(levelOf(claim, proof, trace)).as(what).isEqualTo(Finding.Level.REFUSED);
     }
     return verdict;
+  }
+
+  private static Finding.Level levelOf(Question claim, Proof proof, Trace trace) {
+    return new Verifier(trace)
+        .certify(claim, new Outcome.NeverHeld("claimed", ""), proof, Meter.unlimited())
+        .finding()
+        .level();
   }
 
   /**
