@@ -26,14 +26,16 @@ Seven entries in [bugs](bugs) have that cause, beginning with [the folder that w
 
 ## What it costs
 
-Microseconds for an event, timed alternately three times on four cores of a machine with a load of 100 to 200. So only the differences mean much.
+Microseconds for an event, with 4.0's mapped tape and then with this one. They are medians of three runs in turns, on one core of a machine with a load of 50 to 65.
 
-| | set a variable, mapped | appended | receive, set and send, mapped | appended |
-| --- | --- | --- | --- | --- |
-| Java | 0.7, 0.8, 1.0 | 4.0, 4.0, 6.8 | 1.9, 2.5, 3.1 | 6.1, 6.4, 10.0 |
-| Python | 22.5, 22.5, 22.9 | 23.3, 27.4, 33.1 | 57.4, 57.4, 59.9 | 58.5, 69.4, 71.4 |
-| Go | 0.8, 0.8, 1.0 | 2.7, 3.1, 5.4 | 3.5, 3.5, 5.2 | 5.9, 8.3, 8.9 |
-| Rust | 0.4, 0.5, 0.5 | 1.7, 2.3, 3.1 | 2.0, 2.4, 2.5 | 4.0, 4.7, 5.3 |
+| | set a variable | put a key | receive, set and send |
+| --- | --- | --- | --- |
+| Java | 0.8, 4.9 | 0.9, 5.0 | 1.9, 6.0 |
+| Python | 19.5, 22.7 | 32.7, 31.0 | 54.0, 57.8 |
+| Go | 0.8, 2.7 | 1.0, 3.0 | 3.0, 4.7 |
+| Rust | 0.5, 1.9 | 0.6, 2.2 | 2.0, 3.7 |
+
+Of Java's 4 µs more, 1.4 are the price of [asking for the size by path](bugs/java-logs-need-a-descriptor-more.md), which saves a descriptor. A first try with shorter Java runs gave 2.6 µs and more for 4.0, probably before its code was compiled.
 
 A log needs a spare descriptor and inode at each flush, and gets its run rejected without them. A tape that a copy has cut short can no longer be told from one whose writer was killed.
 

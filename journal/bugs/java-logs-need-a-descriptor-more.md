@@ -10,4 +10,4 @@
 
 **Test.** `ProcessLogTest.anOpenLogTakesOneDescriptorAndItsTapeAnother`. The test after it covers the second way.
 
-**Cost.** Each event looks up a path ([figures](../appended-tape.md#what-it-costs)). In a folder that was moved, each starts a thread.
+**Cost.** Each event looks up a path, which takes about 1.4 µs ([figures](../appended-tape.md#what-it-costs)). In a folder that was moved, each starts a thread.
