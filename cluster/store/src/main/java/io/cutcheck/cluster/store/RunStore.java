@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 
 /**
  * Where the runs' files live: traces, reports and checkpoints. Files are immutable, and every read
- * checks their SHA-256.
+ * checks their SHA-256, or the checksum that was taken with it.
  *
  * <p>A writer stores a file, and then names it in a command. If that is refused because clean-up
  * has overtaken the file, it discards the file and stores it again.

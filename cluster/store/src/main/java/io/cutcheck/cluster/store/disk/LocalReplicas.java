@@ -36,7 +36,7 @@ public final class LocalReplicas implements Remover.Place {
   /** Until then, a file that can't be read may well be sound. */
   private static final Duration UNREADABLE_FOR_GOOD = Duration.ofHours(1);
 
-  private static final int MOST_REMEMBERED = 1024;
+  private static final int MOST_REMEMBERED = 4096;
 
   private final Clock clock;
   private final DiskActivity activity;
@@ -54,7 +54,7 @@ public final class LocalReplicas implements Remover.Place {
   /** The scratch files that are being synced or offered, by the names that they are to have. */
   private final Map<FileName, HashedFile> arriving = new ConcurrentHashMap<>();
 
-  /** The last files that were kept, whose first checks then need no second SHA-256. */
+  /** The last files that were kept, which checks and the scrubber need not hash again. */
   private final Map<FileName, HashedFile> latelyKept =
       Collections.synchronizedMap(
           new LinkedHashMap<>() {

@@ -62,7 +62,7 @@ final class Scrubber {
     for (FileName file : files) {
       long bytes = RunFolders.sizeOf(disk.folders().path(file));
       long start = tasks.clock().nanoTime();
-      disk.sound(file);
+      disk.toRead(file);
       long restMillis = 1000 * bytes / bytesASecond() - tasks.clock().since(start).toMillis();
       owedMillis += Math.max(1000 * BYTES_A_FILE / bytesASecond(), restMillis);
       if (owedMillis >= SHORTEST_REST_MILLIS) {
