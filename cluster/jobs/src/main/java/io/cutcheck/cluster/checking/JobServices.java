@@ -62,7 +62,7 @@ public record JobServices(
     CheckWaits waits,
     ReportRoom room,
     BackgroundTasks tasks) {
-  private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
+  private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
 
   public static JobServices create(
       CheckingSettings settings,

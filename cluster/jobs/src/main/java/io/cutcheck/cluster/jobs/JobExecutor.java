@@ -60,7 +60,7 @@ public final class JobExecutor {
    * @param options how to check a question. They may change where its search runs and how soon the
    *     verdict comes, and nothing in it
    * @param memoryBytes what a run may take here
-   * @param saveEvery how often a slow attempt publishes the verdicts that it has so far
+   * @param saveEvery after how much computing an attempt publishes the verdicts that it has so far
    */
   public JobExecutor(
       Catalog catalog,
@@ -203,15 +203,15 @@ public final class JobExecutor {
 
   /** From now on, publishes the verdicts that slow attempts have so far. */
   void startSaving() {
-    var savedAtNanos = new HashMap<JobAttempt, Long>();
+    var workedWhenSaved = new HashMap<JobAttempt, Duration>();
     tasks.repeat(
         "watching the jobs",
         PAUSE,
         () -> {
           begun.drainPermits();
           List<JobAttempt> attempts = attempts();
-          savedAtNanos.keySet().retainAll(attempts);
-          attempts.forEach(attempt -> savedAtNanos.compute(attempt, this::saveIfDue));
+          workedWhenSaved.keySet().retainAll(attempts);
+          attempts.forEach(attempt -> workedWhenSaved.compute(attempt, this::saveIfDue));
           attempts.stream()
               .filter(it -> it.isLong() && it.job().becomesLong())
               .forEach(this::learnLosses);
@@ -231,18 +231,18 @@ public final class JobExecutor {
                 .ifPresent(job -> attempt.job().learnFrom(job.claim())));
   }
 
-  /** Returns when it was last saved, or else began. */
-  private long saveIfDue(JobAttempt attempt, Long savedAtNanos) {
-    long last =
-        savedAtNanos == null ? clock.nanoTime() - attempt.elapsed().toNanos() : savedAtNanos;
-    if (!attempt.isLong() && !clock.hasElapsed(saveEvery.get(), last)) {
+  /** Returns how much it had worked when it was last saved. That is what a crash would not cost. */
+  private Duration saveIfDue(JobAttempt attempt, Duration workedWhenSaved) {
+    Duration last = workedWhenSaved == null ? Duration.ZERO : workedWhenSaved;
+    Duration worked = Duration.ofMillis(attempt.effort().workedMillis());
+    if (!attempt.isLong() && worked.minus(last).compareTo(saveEvery.get()) < 0) {
       return last;
     }
     attempt
         .report(true)
         .filter(report -> !report.isFinal())
         .ifPresent(news -> tasks.once("saving verdicts", () -> publish(attempt, news)));
-    return clock.nanoTime();
+    return worked;
   }
 
   /** The attempt has ended through no fault of the job's. */
