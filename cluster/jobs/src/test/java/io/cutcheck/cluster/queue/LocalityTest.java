@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LocalityTest {
   private static final int NODES = 30;
   private static final int SECONDS = 60;
+  private static final int BACKLOG = 3000;
+
+  private QueueRelay leader;
 
   /** The clients keep so many runs for each node stored and undecided. */
   @ParameterizedTest
@@ -81,8 +85,33 @@ class LocalityTest {
         });
   }
 
-  private static SequencedMap<String, ModelWorker> start(
-      SimulatedCluster cluster, SimulatedFarm farm) throws InterruptedException {
+  /** Nodes then have room that nothing fills, which is no reason to read further. */
+  @Test
+  void aRunThatWaitsForItsReplicaHasNoBacklogReadIntoMemory() {
+    SimulatedCluster.play(
+        0,
+        cluster -> {
+          var farm = new SimulatedFarm(cluster);
+          var names = List.copyOf(start(cluster, farm).keySet());
+          farm.sleep(10);
+          for (int job = 0; job < BACKLOG; job++) {
+            farm.send("night", 4, 0, List.of(names.get(job % NODES)));
+          }
+          farm.sleep(5);
+          for (int job = 0; job < 8; job++) {
+            farm.send("review", 4, 0, names.subList(0, 1));
+          }
+          farm.sleep(20);
+
+          assertThat(farm.done).filteredOn(it -> it.batch().equals("review")).hasSize(8);
+          assertThat(
+                  FieldSupport.EXTRACTION.fieldValue("desk.queue", LeaseQueue.class, leader).size())
+              .isLessThan(BACKLOG / 2);
+        });
+  }
+
+  private SequencedMap<String, ModelWorker> start(SimulatedCluster cluster, SimulatedFarm farm)
+      throws InterruptedException {
     var models = new LinkedHashMap<String, ModelWorker>();
     for (int at = 0; at < KEEPERS + NODES; at++) {
       SimulatedNode node = cluster.start("n" + at, "");
@@ -90,6 +119,7 @@ class LocalityTest {
           new QueueRelay(
               node.catalog(), node.peers(), new FixedRoute(at), bytes -> bytes, node.tasks());
       relay.start();
+      leader = at == 0 ? relay : leader;
       if (at < KEEPERS) {
         node.serve(relay.endpoints());
       } else {
