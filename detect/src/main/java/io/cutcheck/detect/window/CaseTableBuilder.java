@@ -19,6 +19,7 @@ final class CaseTableBuilder {
   private static final int STEPS_PER_TICK = 4;
   private static final int FEW_UNITS = 8;
   private static final int SHARE_AT_FIRST = 16;
+  private static final int LEAST_LIFETIMES = 8;
   private static final int LEAST_EVENTS = 1_000;
 
   private final TickRange ticks;
@@ -71,10 +72,19 @@ final class CaseTableBuilder {
               windows, ticks, events, meter.share(EngineLimits.CASE_PASSES * events));
       builder.add(count, 1, 1);
       return Optional.of(builder.build(isTest))
-          .filter(it -> it.mostLive(ticks) <= EngineLimits.LIVE_CASES);
+          .filter(it -> it.mostLive(ticks) <= EngineLimits.LIVE_CASES)
+          .filter(_ -> events == LEAST_EVENTS || builder.areShortLived());
     } catch (CaseLister.TooMany | OutOfSteps | ArithmeticException _) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * A process that is never heard keeps its cases live to the end. The windows drop such events by
+   * {@link Dominance}, which a sweep can't.
+   */
+  private boolean areShortLived() {
+    return liveTicks <= (long) members.size() * sure.length / LEAST_LIFETIMES;
   }
 
   /** The function is about this share of the whole, and brings as much of the limits with it. */

@@ -22,6 +22,7 @@ import io.cutcheck.trace.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -197,6 +198,26 @@ class SweepTest {
       assertThat(peaks[tick]).as("%s at %s", subject.what, tick).isLessThanOrEqualTo(bounds[tick]);
     }
     return !outcome.parts().isEmpty();
+  }
+
+  @Test
+  void theCasesOfASinkThatIsNeverHeardAreLeftToTheWindows() {
+    var writer = new StringBuilder();
+    var sink = new StringBuilder();
+    for (int round = 0; round < 600; round++) {
+      writer.append(
+          "{\"set\":{\"on\":%s},\"send\":[{\"id\":\"m%s\",\"to\":\"s\"}]}\n"
+              .formatted(round % 2 == 0, round));
+      sink.append("{\"recv\":[\"m%s\"],\"set\":{\"on\":%s}}\n".formatted(round, round % 50 == 0));
+    }
+    String lagging = "highest count(p.on for p in procs(\"s\"))";
+    Trace trace =
+        new RandomRun("sink", Map.of("w.jsonl", writer.toString(), "s.jsonl", sink.toString()))
+            .trace();
+    var windows = new TickWindows(EventOrder.of(trace), WindowSizes.USUAL);
+    Query query = new Fitter(trace).fit(Question.adHoc(lagging)).query();
+    CutFunction function = writtenOut(query, trace, CutBox.whole(trace.events()));
+    assertThat(CaseTableBuilder.of(function, windows, windows.whole(), meter())).isEmpty();
   }
 
   /** These runs take many loads, and use each slot many times. */
