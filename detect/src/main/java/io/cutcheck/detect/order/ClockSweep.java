@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * five share a word and are merged together, without a branch (Lamport 1975).
  */
 public final class ClockSweep {
-  private static final int WORDS_PER_STEP = 2;
+  private static final int WORDS_PER_STEP = 3;
   private static final int EVENTS_PER_CHARGE = 256;
 
   /**

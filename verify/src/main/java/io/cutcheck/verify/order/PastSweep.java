@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * so the ticks' labels give the rest.
  */
 public final class PastSweep {
-  private static final int LONGS_PER_STEP = 4;
+  private static final int LONGS_PER_STEP = 6;
   private static final int STEPS_PER_CHARGE = 1024;
 
   private final Run run;
