@@ -23,8 +23,8 @@ The product could look at a spared run again when its check ends. That would del
 
 ## Test
 
-Those six.
+Those six. A second reader found each as strict, and no other way for the product to spare that run. Two narrower races are left, in which no check need end: a pin (`NightlyHabitsTest`) and a listing (`ObjectStoreTest`) must follow an upload within 5 s.
 
 ## Cost
 
-Two restarts of a node for each expiry.
+Two restarts of a node for each expiry. Only the catalog's `OutcomesTest` now uploads while `--retention-passed` is set, and the call after an expiry meets a fresh process.
