@@ -42,6 +42,9 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [sums](sums.md) | bound first, and solve flows only where the bound allows |
 | | [solver](solver.md) | windows and a MaxSAT solver for what the rules leave open; one budget; writing out by stretches; turns as units; their speed; dominance and the cover by cliques; a checker that calls the solver and trusts none of it; intervals and `tolerance` |
 | | [peaks](peaks.md) | `highest` as a few ordinary questions: gallop, bisect, and try the best value early |
+| | [engine-sweep](engine-sweep.md) | one sweep over the cases of a count, in place of most windows |
+| | [many-sums](many-sums.md) | one sweep for many sums, one flow for a sum of maxima, and packed clocks |
+| | [work-in-vain](work-in-vain.md) | joins, intervals and witnesses that led nowhere |
 | | [counters](counters.md) | a flow network with a node for each change of the sum |
 | | [definitely](definitely.md) | conjunctions with no clocks, a schedule in linear time, and gates for the solver |
 | | [beyond the classes](beyond-the-classes.md) | bottlenecks that every schedule passes, schedules led by flows, and splits by value |
@@ -66,6 +69,7 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [checking-induction](checking-induction.md) | the checker's side of conservation laws |
 | | [checker-speed](checker-speed.md) | the checker's own lookups; half its time, and why not a quarter |
 | | [checker-speed-again](checker-speed-again.md) | trails of receipts, and cuts at all changes; why payments gained only a tenth; a false claim that was confirmed |
+| | [checker-sweep](checker-sweep.md) | the checker slides its window, and closes most by cliques |
 | | [checker-less-work](checker-less-work.md) | products, disagreements and shared sums; why tighter loops gained nothing |
 | | [bugs-in-the-checker](bugs-in-the-checker.md) | planting bugs in the checker, and claims that are only just false |
 | | [planted-truth](planted-truth.md) | knowing a generated run's verdicts without checking it |
@@ -136,6 +140,10 @@ server, a *holder* a replica, a *steward* a coordinator, the *patrol* the anti-e
 | | [thousand-nodes](thousand-nodes.md) | what grew with the number of nodes on the new catalog, and the nights on 1,000 light nodes and on up to 484 machines |
 | | [real-machines](real-machines.md) | 4.0 on twelve machines, on eight nodes with 100 workers, and on 257 as leaders are destroyed |
 | | [where-the-time-goes](where-the-time-goes.md) | the whole night on 500 machines, against the hardware's limit: phases, tails, and what the machines did |
+| | [nodes-or-workers](nodes-or-workers.md) | both set-ups on the same machines, and the night of 4.1 |
+| | [bytes-through-a-node](bytes-through-a-node.md) | each pass over an upload, and what else a node pays for |
+| | [suite-floor](suite-floor.md) | the least time for a suite's questions, counted |
+| | [figures-of-4.1](figures-of-4.1.md) | 4.1 against 4.0 on every system, and what stands in the way |
 | showing | [page](page.md) | a picture that survives two million events |
 | | [finding the cause](finding-the-cause.md) | which events to draw, comparing nights, and libraries without a build step |
 | | [issues](issues.md) | which failures have one cause, and which of them are news |
