@@ -148,13 +148,11 @@ def packed_by_python(run):
         return tar.extractfile("run/a.cut").read()
 
 
-def test_a_writer_of_4_0_that_was_killed_before_it_committed_its_open_block_has_no_event(run, killed):
+def test_an_empty_tape_of_4_0_from_before_an_open_block_may_be_stale_and_is_rejected(run, killed):
     log, _, _ = killed
     leave(run, log, tape_of_4_0(len(log) - 13, b""))
-    assert run.check().returncode == 0
-    assert values_of(run.lines()) == []
-    run.assert_audited()
-    assert packed_by_python(run) == log[:-13]
+    assert run.check().returncode == 2
+    assert packed_by_python(run) == log  # With its open block, for which a node rejects it.
 
 
 def test_python_uploads_a_tape_of_4_0_as_the_commands_read_it(run, killed):

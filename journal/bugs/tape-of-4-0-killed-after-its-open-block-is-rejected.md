@@ -1,13 +1,14 @@
-# A writer of 4.0 that was killed just after its open block was rejected
+# A writer of 4.0 that was killed just after its open block is rejected
 
 **Found by** an independent test of the libraries' fixes, which had caused it.
 
-**How it showed.** Such a writer appends an open block, and only then commits. After a kill in between, `check` rejected the folder as `truncated`, where 4.0 takes it.
+**How it showed.** Such a writer appends an open block, and only then commits. After a kill in between, `check` rejects the folder as `truncated`, where 4.0 takes it.
 
-**Cause.** `Tapes.join` held version 1 to version 2's rule, that a whole block after `base` makes the tape spent. In version 1 that block is uncommitted.
+**Cause.** `Tapes.join` holds version 1 to version 2's rule, that a whole block after `base` makes the tape spent. In version 1 that block is uncommitted.
 
-**Fix.** If a tape of version 1 has no blocks, one open block after `base` is left out: in `Tapes`, in the checker's `TapedBytes`, and in Python's `tape.join`.
+**Fix.** None is possible. `b94dfcbff` left that block out, and was undone: a [stale copy](synced-folder-loses-last-events.md) of a 4.0 tape with no event has the very same bytes, and then passed without its last events.
+A false pass is worse than a rejection, so the rejection stays, and the changelog lists it as a break.
 
-**Test.** `test_a_writer_of_4_0_that_was_killed_before_it_committed_its_open_block_has_no_event`, in `conformance/test_kills.py`.
+**Test.** `test_an_empty_tape_of_4_0_from_before_an_open_block_may_be_stale_and_is_rejected`, in `conformance/test_kills.py`.
 
-**Cost.** A [stale copy](synced-folder-loses-last-events.md) of a 4.0 tape with no event has the same bytes. It is now read as 4.0 reads it, as stale copies with events already were. Only the new libraries mend that.
+**Cost.** Such a run is rejected. The window is one system call at each flush, in programs that still have 4.0's library.

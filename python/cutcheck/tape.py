@@ -15,7 +15,6 @@ _MAGIC = b"\x89CTP\r\n\0\2"
 _OLDER_MAGIC = b"\x89CTP\r\n\0\1"
 _HEADER = struct.Struct("<8sQ")
 _OLDER_HEADER_BYTES = 24
-_OPEN = b"\4"
 _PREFIX = struct.Struct("<cI")
 _LENGTH = struct.Struct("<I")
 _FRAME = 8
@@ -79,8 +78,6 @@ def join(log: Path, file: BinaryIO, tape: bytes) -> tuple[int, bytes, int]:
         if shared == len(blocks) or frame + file.read(end - at - _FRAME) != blocks[shared]:
             if end != size:
                 raise DamagedLog(log)
-            if is_older and not blocks and file.read(1) == _OPEN:
-                break  # Its writer was killed before it committed that block, and the event with it.
             return size, b"", events  # The tape is spent.
         at, shared = end, shared + 1
     return base + at - start, b"".join(blocks[shared:]), events

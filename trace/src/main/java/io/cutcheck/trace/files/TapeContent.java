@@ -10,9 +10,8 @@ import java.util.Optional;
  * What a tape says, in either of its versions.
  *
  * @param base the number of the log's bytes that its blocks follow
- * @param isOf40 whether its writer appended a block to the log before it told the tape
  */
-record TapeContent(long base, byte[] blocks, boolean isOf40) {
+record TapeContent(long base, byte[] blocks) {
   static final int FRAME_BYTES = 8;
 
   /** No writer of either version has made a larger one. */
@@ -51,12 +50,10 @@ record TapeContent(long base, byte[] blocks, boolean isOf40) {
           ? Optional.empty()
           : Optional.of(
               new TapeContent(
-                  word >>> TAIL_BITS_OF_4_0,
-                  Arrays.copyOfRange(tape, HEADER_BYTES_OF_4_0, end),
-                  true));
+                  word >>> TAIL_BITS_OF_4_0, Arrays.copyOfRange(tape, HEADER_BYTES_OF_4_0, end)));
     }
     return magic == MAGIC && word >= 0
-        ? blocksIn(bytes.limit(lengthOf(tape))).map(blocks -> new TapeContent(word, blocks, false))
+        ? blocksIn(bytes.limit(lengthOf(tape))).map(blocks -> new TapeContent(word, blocks))
         : Optional.empty();
   }
 

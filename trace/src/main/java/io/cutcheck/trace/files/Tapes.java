@@ -24,7 +24,6 @@ public final class Tapes {
   private static final String SUFFIX = ".tape";
 
   private static final int LOG_HEADER_BYTES = 9;
-  private static final int OPEN = 4;
 
   /** A block's flags and its two counts of events take no more. */
   private static final int COUNTS_BYTES = 21;
@@ -91,7 +90,7 @@ public final class Tapes {
     long start = Math.max(content.base(), LOG_HEADER_BYTES);
     long excess = Math.max(0, log.size() - start);
     long beyond = endOfFirstOtherBlock(log, start, excess, blocks);
-    if (beyond < 0 || beyond == excess && endsWithUncommittedOpenBlock(log, start, content)) {
+    if (beyond < 0) {
       return new Entry(
           log.path(),
           content.base() + blocks.length,
@@ -111,17 +110,6 @@ public final class Tapes {
       }
     }
     return log;
-  }
-
-  /** A writer of 4.0 that was killed between the two had not logged its event yet. */
-  private static boolean endsWithUncommittedOpenBlock(Entry log, long start, TapeContent tape)
-      throws IOException {
-    if (!tape.isOf40() || tape.blocks().length > 0) {
-      return false;
-    }
-    try (InputStream flags = range(log, start + FRAME_BYTES, 1)) {
-      return flags.read() == OPEN;
-    }
   }
 
   /** Counted from the start, for a whole block of the file that is not the tape's. Or else -1. */

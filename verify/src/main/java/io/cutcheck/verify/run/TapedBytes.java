@@ -38,10 +38,6 @@ final class TapedBytes {
     while (last + 8 + u32(log, last) < whole) {
       last += 8 + (int) u32(log, last);
     }
-    boolean opensAtBase = last == base && whole > last + 8 && log[last + 8] == 4;
-    if (isOlder && blocks.length == 0 && whole == log.length && opensAtBase) {
-      return joined; // Version 1 commits an open block only with the event that follows it.
-    }
     boolean addsOneBlock =
         last == 9 || last <= joined.length && Arrays.equals(log, 0, last, joined, 0, last);
     require(
