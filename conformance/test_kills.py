@@ -152,7 +152,7 @@ def test_an_empty_tape_of_4_0_from_before_an_open_block_may_be_stale_and_is_reje
     log, _, _ = killed
     leave(run, log, tape_of_4_0(len(log) - 13, b""))
     assert run.check().returncode == 2
-    assert packed_by_python(run) == log  # With its open block, for which a node rejects it.
+    assert packed_by_python(run) is None
 
 
 def test_python_uploads_a_tape_of_4_0_as_the_commands_read_it(run, killed):
