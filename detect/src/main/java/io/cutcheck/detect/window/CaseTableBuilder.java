@@ -19,7 +19,8 @@ final class CaseTableBuilder {
   private static final int STEPS_PER_TICK = 4;
   private static final int FEW_UNITS = 8;
   private static final int SHARE_AT_FIRST = 16;
-  private static final int LEAST_LIFETIMES = 8;
+  private static final int ENDLESS_SHARE = 8;
+  private static final int END_SHARE = 64;
   private static final int LEAST_EVENTS = 1_000;
 
   private final TickRange ticks;
@@ -42,6 +43,9 @@ final class CaseTableBuilder {
   private int memberCount;
   private long constant;
   private long liveTicks;
+
+  /** The part of those that belongs to cases which are still live in the last few ticks. */
+  private long endlessTicks;
 
   /** The share of the limits that may be used so far, so that a hopeless try ends soon. */
   private double allowed = 1.0 / SHARE_AT_FIRST;
@@ -84,7 +88,7 @@ final class CaseTableBuilder {
    * {@link Dominance}, which a sweep can't.
    */
   private boolean areShortLived() {
-    return liveTicks <= (long) members.size() * sure.length / LEAST_LIFETIMES;
+    return endlessTicks <= liveTicks / ENDLESS_SHARE;
   }
 
   /** The function is about this share of the whole, and brings as much of the limits with it. */
@@ -220,6 +224,7 @@ final class CaseTableBuilder {
     literals = IntArrays.grow(literals, literalCount + stack.literalCount(at));
     literalCount = stack.copyLiterals(at, from, to, literals, literalCount);
     liveTicks += to - from + 1;
+    endlessTicks += ticks.last() - to <= sure.length / END_SHARE ? to - from + 1 : 0;
     if (3L * members.size() + literalCount > Math.min(1, 2 * allowed) * mostFields
         || liveTicks > (long) EngineLimits.LIVE_CASES * sure.length) {
       throw new CaseLister.TooMany();

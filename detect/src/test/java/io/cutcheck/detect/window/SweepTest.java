@@ -32,6 +32,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sweep and its parts against brute force. For a longer search, give {@code -Druns=3000}. */
 class SweepTest {
@@ -200,8 +202,10 @@ class SweepTest {
     return !outcome.parts().isEmpty();
   }
 
-  @Test
-  void theCasesOfASinkThatIsNeverHeardAreLeftToTheWindows() {
+  /** Also among the writer's, which are many and short. */
+  @ParameterizedTest
+  @ValueSource(strings = {"s", "*"})
+  void theCasesOfASinkThatIsNeverHeardAreLeftToTheWindows(String counted) {
     var writer = new StringBuilder();
     var sink = new StringBuilder();
     for (int round = 0; round < 600; round++) {
@@ -210,7 +214,7 @@ class SweepTest {
               .formatted(round % 2 == 0, round));
       sink.append("{\"recv\":[\"m%s\"],\"set\":{\"on\":%s}}\n".formatted(round, round % 50 == 0));
     }
-    String lagging = "highest count(p.on for p in procs(\"s\"))";
+    String lagging = "highest count(p.on for p in procs(\"%s\"))".formatted(counted);
     Trace trace =
         new RandomRun("sink", Map.of("w.jsonl", writer.toString(), "s.jsonl", sink.toString()))
             .trace();
