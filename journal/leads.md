@@ -21,6 +21,9 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 - Forked OpenTelemetry SDKs that count their spans by delta get no doubt.
 - A restore or a new founding during the roll from 4.0 may let a result count for other logs or questions: a leader of 4.0 compares no hashes, and a node of 4.0 names none.
 - Nobody has tried to break the last fixes of the libraries, for [files that change under a living writer](bugs/close-seals-a-log-that-was-put-back.md).
+- A resolved bug is opened again by its old runs under other names, or by ones that no night of 4.1 has sampled. A mute after such a night opens it too.
+- A Java program with no free descriptor may leave only an empty folder as its mark, which an object store drops.
+- Nobody outside has tried the gate's further causes, or its memory of old runs. The sweep over a peak's many sums was reached only four times by an independent fuzzer.
 - A tape that a copy has cut short looks like a killed writer's. A folder with no log yet and no free inode gets no mark.
 - Python takes no lock between programs on Windows. The libraries are untested there, on macOS and on NFS.
 - `curl …/logs` without `stored=true` may get a stump behind an HTTP/1.0 gateway.
@@ -33,6 +36,9 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 
 **Others**
 
+- Storing nodes with full cores [still took 1% of the jobs](nodes-or-workers.md) beside 2.4 times as many workers, and the slowest run then waited 138 s.
+- What a crash adds to a wait was not measured again after verdicts came to be saved each 5 s, and not 2.
+- PMD can't parse `RunningAggregates`, `FunctionOfSums` and `TermEncoding`, and passes them unread.
 - A broken `.cut` run that a restore has kept blocks its node's drain for good.
 - A drain never ends when its files lie in one zone, and the zone that was added later is full. It says only how many copies are left.
 - A leader's put to the bucket that lands, and whose answer is lost, still stalls the cluster.
