@@ -187,4 +187,4 @@ It then had no idle time for 70 s, acknowledgements came in bursts with 2 s betw
 3. **Six passes over the network for each byte,** 1.6 s on nodes and workers, against 0.5. Nodes without workers would save two of them, and have still not been run with columns.
 4. A node that has no time for a job should not take one.
 
-[The release's trials](real-machines.md) took up the second and the fourth.
+[The release's trials](real-machines.md) took up the second and the fourth. [4.1's night](nodes-or-workers.md) has the third, and a count in place of the guess.
