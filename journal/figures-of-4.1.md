@@ -33,6 +33,13 @@ The telecom's charging system was written from the manual alone, kept from those
 
 What each change gains by itself is in [engine-sweep](engine-sweep.md), [checker-sweep](checker-sweep.md), [many-sums](many-sums.md), [work-in-vain](work-in-vain.md) and [bytes-through-a-node](bytes-through-a-node.md). Most of those figures are counts of steps, or seconds that were taken once.
 
+## The guard and the fuzzers
+
+`bench/guard.py --against 54ea5597 --seed 5207` lost nothing on its 17 workloads, once [a simulator's own bug](bugs/healthy-quorum-store-ignores-a-newer-reply.md) was mended.
+**One question got much dearer:** the corpus's `square_of_busy` takes 10,900 million steps, from 930. By reading, only a short walk now comes before the windows, and the full one that finds its witness comes after them. With a budget of 3,000 million it still holds, after 2,100.
+
+The reference's four fuzzers agreed 112,500 times and never differed, on twelve seeds from 8811000. A third of that had the windows first.
+
 ## What stands in the way
 
 1. **The gain is all in hard peaks.** The four systems that took about 20 s or less gained nothing. Their profiles are flat: in payments' no method has over 2%.

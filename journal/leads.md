@@ -37,6 +37,7 @@ What tests and reviews have noticed, and nobody has yet shown or ruled out on th
 **Others**
 
 - Storing nodes with full cores [still took 1% of the jobs](nodes-or-workers.md) beside 2.4 times as many workers, and the slowest run then waited 138 s.
+- A witness that only the full walk finds now [waits for the windows](figures-of-4.1.md#the-guard-and-the-fuzzers), at up to twelve times the steps. A stated budget may lose it.
 - What a crash adds to a wait was not measured again after verdicts came to be saved each 5 s, and not 2.
 - PMD can't parse `RunningAggregates`, `FunctionOfSums` and `TermEncoding`, and passes them unread.
 - A broken `.cut` run that a restore has kept blocks its node's drain for good.

@@ -57,7 +57,8 @@ class Node(Process):
             self.patch("suspects", replica.name, None)
         request = self.open.get(reply["op"])
         if request:
-            request.replies.setdefault(replica, reply)
+            # A read that arrives twice may be answered with two versions.
+            request.replies[replica] = max(request.replies.get(replica, reply), reply, key=lambda r: r.get("version", 0))
         return request
 
     def answer(self, request, kind, **data):
